@@ -101,6 +101,10 @@ bench-history: product
 bench-growth: examples
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/growth/growth.py $(ARGS)
 
+# make bench-standing ARGS="--nodes 16 --jobs 900 --people 200 --simulated"
+bench-standing: all
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/growth/standing.py $(ARGS)
+
 # make bench-peers ARGS="--scale 0.5"
 bench-peers: examples peer-programs
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/peers/peers.py $(ARGS)

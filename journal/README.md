@@ -96,6 +96,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Longest first, and placing by memory](longest-first.md)
 - [Preemption, stopping a node, and slow nodes](preemption.md)
 - [Time left](time-left.md)
+- [One queue of waiting jobs](one-queue.md)
 - [Loading large programs](loading-programs.md)
 - [Not waiting for a node that is paused or cut off](silent-nodes.md)
 - [One judge of nodes' health](health.md)
@@ -124,6 +125,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Acknowledgement, repair and collection](acknowledgement.md)
 - [Repair](repair.md)
 - [An index of the runs, and restarts that rewrite nothing](run-index.md)
+- [Listing a night without visiting it](listing-a-night.md)
 - [Where copies go: copysets and racks](copysets.md)
 - [Where copies go when disks are full](full-disks.md)
 - [Saving results where they are made](packs.md)

@@ -848,3 +848,10 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 | `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
 | `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |
 | `test_a_mistake_gets_its_file_line_and_remedy_and_makes_no_run` expects the keys to begin with `after, args` | A list has a new key, and the message names them in order |
+
+## Release 0.7.0: histories are asked for
+
+| Change | Why |
+|---|---|
+| `test_a_node_that_was_down_when_a_job_ended_gets_its_history`, which was expected to fail, became `test_a_lead_that_was_never_sent_a_jobs_history_goes_on_from_it` | It looked for a file on every node, and now only four have one. The new test shows that a lead without the file uses it. Nodes that are down are in `history_exchange_test.cc` |
+| `Histories.AreEachUsersOwnAndForgottenIfDamaged` calls `Read` and `Parse` | They replace `Load`. It asserts the same |

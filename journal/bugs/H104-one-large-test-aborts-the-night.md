@@ -27,7 +27,7 @@ That such a test cannot spill, and so has no verdict, is [K52](K52-bookkeeping-c
 `BudgetTest.StopsAStakeThatGrowsWithoutAskingForRoom` shows the first. `test_tests_that_each_fit_alone_take_turns` shows the second: it failed 6 times in 6 before, and passed 6 times in 6 after.
 Tests that give way repeat their work, on slots that would otherwise be idle.
 
-**What is left:** A tester of that fix ran 12 tests that each write 16,000 scattered pages and then fork, on four slots and 64 MiB. The list was aborted with no test named, 3 times in 3; on one slot it passes. The cause is untraced: perhaps a test's snapshot and children are in no stake.
+**What is left:** A tester of that fix ran 12 tests that each write 16,000 scattered pages and then fork, on four slots and 64 MiB. The list was aborted with no test named, 3 times in 3; on one slot it passes. The cause is untraced. A test's children now have stakes too, which did not mend it: six tests ended before the run was stopped, so what they leave behind may be what grows.
 `test_tests_that_fork_and_each_fit_alone_take_turns` is expected to fail.
 
 **Breaks:** P64.

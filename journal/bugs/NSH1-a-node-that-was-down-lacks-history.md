@@ -1,6 +1,6 @@
 # NSH1: a node that was down when a job ended lacks its history
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** [the real night on 16 machines](../night-at-scale.md).
 
@@ -8,8 +8,8 @@
 
 **Cause:** a lead sends the history once, to the nodes that it trusts just then. Nothing makes up for one that is missed. No answer is affected.
 
-**Test:** `tests/progress/test_missed_history.py`, which is expected to fail.
+**Fix:** three nodes keep a job's history, and its next lead asks six for the youngest. See [one queue](../one-queue.md).
 
-**Breaks:** P101.
+**Test:** `tests/progress/test_missed_history.py`, and `HistoryExchange.AnyLeadFindsTheLastHistoryWhicheverTwoNodesAreDownEachNight`.
 
-**Known issue:** A node that is down when a job ends misses how long its tests took. If it leads that job next time, it goes by an older run, or else by the listed order, so the job may end late.
+**Cost:** twelve messages as a job begins, and three as it ends, in place of one to each node.

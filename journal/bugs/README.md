@@ -296,6 +296,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H472](H472-drain-takes-a-hung-members-ports.md) | Drain gave away the ports of a hung member that had been replaced | fixed |
 | [H473](H473-up-believes-nodes-with-old-seats.md) | `cluster up` called for `recover` on the word of nodes with old seats | fixed |
 | [H480](H480-an-audits-first-page-swelled-a-node.md) | The first page of an audit swelled a node | fixed |
+| [H620](H620-a-leaking-test-aborts-its-list.md) | A test that leaks or dumps without end aborts its list | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -602,7 +603,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NRI4](NRI4-doubt-of-a-sites-etcd-waits-for-a-lost-node.md) | The simulated administrator never removed a node that was lost during another's removal | fixed |
 | [NRJ1](NRJ1-debug-at-a-step-of-a-list.md) | `debug --step` fails on a run of a list | fixed |
 | [NRK1](NRK1-idle-nodes-leave-before-others-have-saved.md) | Idle nodes leave before the others have saved their tasks | open |
-| [NSH1](NSH1-a-node-that-was-down-lacks-history.md) | A node that was down when a job ended lacks its history | open |
+| [NSH1](NSH1-a-node-that-was-down-lacks-history.md) | A node that was down when a job ended lacks its history | fixed |
 | [NSI1](NSI1-a-cut-off-node-keeps-a-spare-copy.md) | A node that is cut off for good keeps a spare copy, and blames its disk | open |
 | [NSJ1](NSJ1-one-holder-lacks-a-runs-other-packs.md) | "acknowledged on" named nodes that lacked some of the run | fixed |
 | [NSL1](NSL1-a-function-is-taken-for-verilators.md) | A user's function is taken for Verilator's, and loses its test for null | fixed |

@@ -1,26 +1,28 @@
-"""Any node may lead a job's next run, so each needs to know how long its tasks took."""
+"""Any node may lead a job's next run, so each must find out how long its tasks took (NSH1)."""
 
 from pathlib import Path
 
-import pytest
-
+from harness.listed import SUBJECT, write_list
 from harness.processes import wait_until
 
-LONG_CHILD = """
-#include <tine/tine.h>
-int main() {
-  tine::fork([] {
-    for (volatile long turn = 0; turn < 1'000'000'000; turn = turn + 1) {}
-  }).join();
-}"""
 
+def test_a_lead_that_was_never_sent_a_jobs_history_goes_on_from_it(start_cluster, compile_program, tmp_path):
+    def sizes():
+        return {node: sum(file.stat().st_size for file in folder.glob("history/*")) for node, folder in folders.items()}
 
-@pytest.mark.xfail(reason="NSH1: a history is sent only once", strict=False)
-def test_a_node_that_was_down_when_a_job_ended_gets_its_history(start_cluster, compile_program):
-    cluster = start_cluster(4, "--slots", 1)
-    missed = cluster.kill("n3")
-    outcome = cluster.run(compile_program(LONG_CHILD))
-    assert outcome.code == 0, outcome
-    wait_until(lambda: list(Path(cluster.node("n0")["data_dir"]).glob("history/*")), "n0 has the history")
-    cluster.restart("n3")
-    wait_until(lambda: list(missed.glob("history/*")), "n3 has the history", 10)
+    cluster, program = start_cluster(6, "--slots", 1), compile_program(SUBJECT)
+    folders = {node["id"]: Path(node["data_dir"]) for node in cluster.nodes()}
+    largest, strangers = 0, 0
+    # Each night has one new test, so the history grows only if its lead has found the last night's.
+    for night in range(40):
+        before = sizes()
+        outcome = cluster.run("--name", "nightly", "--tests", write_list(tmp_path, {f"t{night}": ["spin=300000000"]}), program)
+        assert outcome.code == 0, outcome
+        lead = cluster.lead_of(outcome.result["run"])
+        wait_until(lambda: sum(size > largest for size in sizes().values()) >= 4, "its lead and three others have it")
+        strangers += before[lead] < largest
+        largest = max(sizes().values())
+        assert sum(size == largest for size in sizes().values()) == 4
+        if strangers:
+            return
+    raise AssertionError("no lead lacked the history")

@@ -180,12 +180,12 @@ void MemoryBudget::Close(Account& account) {
 
 void MemoryBudget::Open(Stake& stake) {
   const std::lock_guard lock(stakes_mutex_);
-  stakes_.push_back(&stake);
+  stake.outer_ != nullptr ? void(stake.outer_->inner_ = &stake) : stakes_.push_back(&stake);
 }
 
 void MemoryBudget::Close(Stake& stake) {
   const std::lock_guard lock(stakes_mutex_);
-  std::erase(stakes_, &stake);
+  stake.outer_ != nullptr ? void(stake.outer_->inner_ = nullptr) : void(std::erase(stakes_, &stake));
 }
 
 bool MemoryBudget::IsCrowdedOut(const Account& account) {
@@ -322,6 +322,10 @@ bool MemoryBudget::StopLargestStake(const Account* asker, std::uint64_t wanted_b
   largest->stopped_at_ = Clock::now();
   lock.unlock();
   largest->stop_();
+  for (Stake* inner = largest->inner_; inner != nullptr; inner = inner->inner_) {
+    inner->state_ = kCrowdedByOwnRun;
+    inner->stop_();
+  }
   return true;
 }
 

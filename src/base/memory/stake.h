@@ -9,6 +9,7 @@
 namespace tine {
 
 // The part of a run's account that this thread allocates while this lives, for a task that can end without the run.
+// One that is made inside another, as for a child that runs on its parent's thread, is part of that.
 // If most of an account is in stakes, the budget stops one of those in its place.
 class Stake {
  public:
@@ -31,6 +32,7 @@ class Stake {
   Account& account_;
   const std::function<void()> stop_;
   Stake* const outer_;
+  Stake* inner_ = nullptr;  // Under the budget's lock.
   const std::atomic<std::int64_t>& thread_bytes_ = ledger::BytesOfThisThread();
   const std::int64_t bytes_at_start_ = thread_bytes_;
   std::atomic<State> state_ = State::kGoing;

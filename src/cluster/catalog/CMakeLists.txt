@@ -1,6 +1,6 @@
 tine_library(catalog
   SOURCES audience.cc census.cc change_log.cc holdings.cc job_parts.cc lead_queue.cc log_replica.cc log_stream.cc log_writer.cc placement.cc
-          presence.cc proofs.cc proposal.cc repair_queue.cc results_index.cc run_entry.cc run_index.cc run_repair.cc run_table.cc shard_index.cc text_tail.cc tombstones.cc transfer.cc
+          presence.cc proofs.cc proposal.cc recent_runs.cc repair_queue.cc results_index.cc run_entry.cc run_index.cc run_repair.cc run_table.cc shard_index.cc text_tail.cc tombstones.cc transfer.cc
           known_blobs.cc pack_ledger.cc saved_progress.cc pack_parts.cc settings.cc upkeep.cc usage.cc verification.cc weight_table.cc
   LINKS tine_cluster tine_run tine_vault)
 tine_test(catalog

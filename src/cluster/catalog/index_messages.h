@@ -68,6 +68,13 @@ struct RunQuery {
   TINE_FIELDS(what)
 };
 
+// What a search is told if it serves a listing.
+struct ListingOptions {
+  etcd::Era era{};            // It may summarise those runs that were submitted or put back in this one.
+  bool is_follow_up = false;  // See ListRunsFrom.
+  TINE_FIELDS(era, is_follow_up)
+};
+
 // To a node that is in line for the shard. The reply takes in every write that was made before the request.
 struct SearchShard {
   struct Reply {
@@ -75,12 +82,15 @@ struct SearchShard {
     std::vector<RunId> unreadable;  // They may or may not be wanted, or exist.
     std::uint64_t count = 0;
     UsageByUser usage;
+    std::vector<Bytes> summaries;  // Each is a RunSummary, in place of one of `runs`.
     TINE_FIELDS(runs, unreadable, count)
-    TINE_ADDED_FIELDS(usage)
+    TINE_ADDED_FIELDS(usage, summaries)
   };
   std::uint32_t shard = 0;
   RunQuery query;
+  std::optional<ListingOptions> listing;
   TINE_FIELDS(shard, query)
+  TINE_ADDED_FIELDS(listing)
 };
 
 }  // namespace tine

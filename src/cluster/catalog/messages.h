@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/catalog/digest_messages.h"
 #include "cluster/catalog/index_messages.h"
 #include "cluster/catalog/log_replica.h"
 #include "cluster/catalog/log_stream.h"
@@ -458,7 +459,7 @@ using PeerRequest =
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
                  ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
                  MeasureRoom, SaveTombstone, SaveSettings, CheckCopies, SearchShard, KeepPacks, PlacePack, NotePack,
-                 FlushPacks, ShowTest, ListPossessed, NoteOwners, PrepareAbort>;
+                 FlushPacks, ShowTest, ListPossessed, NoteOwners, PrepareAbort, CollectDigests, DigestRun>;
 
 // ---- From a client, to any node. Each is the administrator's alone, unless node/access.h lists it.
 
@@ -546,8 +547,9 @@ struct ListRunsFrom {
   };
   RunId first{};
   RunQuery::Recent only;
+  bool is_follow_up = false;  // It may miss the last two seconds' changes, and so need not read etcd.
   TINE_FIELDS(first)
-  TINE_ADDED_FIELDS(only)
+  TINE_ADDED_FIELDS(only, is_follow_up)
   bool operator==(const ListRunsFrom&) const = default;
 };
 
@@ -748,6 +750,6 @@ using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns,
                                  ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
                                  PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom,
                                  SearchForRun, SpreadRemoval, NoteRetention, ChangeConfig, ListUnheard, AssignRuns,
-                                 ShowUsage, ReportTransient, FindHolders, ListTransients, SaveDiagnosis>;
+                                 ShowUsage, ReportTransient, FindHolders, ListTransients, SaveDiagnosis, ReadDigests>;
 
 }  // namespace tine

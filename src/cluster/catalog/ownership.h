@@ -7,6 +7,7 @@
 
 #include "cluster/config/config.h"
 #include "net/user.h"
+#include "runs/run/manifest.h"
 #include "runs/run/run_spec.h"
 
 namespace tine {
@@ -27,6 +28,7 @@ struct Ownership {
   auto operator<=>(const Ownership&) const = default;
 
   static Ownership Of(const RunSpec& spec) { return {spec.user, spec.groups}; }
+  static Ownership Of(const RunSummary& run) { return {run.user, run.groups}; }
   void ApplyTo(RunSpec& spec) const {
     spec.user = user;
     spec.groups = groups;

@@ -1,5 +1,7 @@
 #include "cluster/catalog/shard_index.h"
 
+#include "base/memory/budget.h"
+
 namespace tine {
 namespace {
 
@@ -11,6 +13,9 @@ std::unexpected<Error> StillListing() {
 }
 
 }  // namespace
+
+ShardIndex::ShardIndex(RunTable& table, unsigned shard)
+    : table_(table), shard_(shard), log_(table.LogOf(shard)), recent_(BufferBytes(2 << 20)) {}
 
 Result<> ShardIndex::CatchUp(Time asked) {
   const MutexLock reading(reading_);
@@ -42,7 +47,10 @@ Result<ChangeLog::News> ShardIndex::Follow() {
     if (news.has_gap) {
       // Within an era no entry is deleted, so the listing replaces what is out of date, and repair has the rest by
       // then.
-      if (!etcd::AreOfOneEra(revision_, news.revision)) index_ = {}, doubted_ = unreadable_ = hidden_ = {};
+      if (!etcd::AreOfOneEra(revision_, news.revision)) {
+        index_ = {}, doubted_ = unreadable_ = hidden_ = {};
+        recent_.Clear();
+      }
       is_complete_ = false;
       next_page_.clear();
       suspects_.clear();
@@ -59,6 +67,7 @@ Result<ChangeLog::News> ShardIndex::Follow() {
     if (stored.revision == 0) return true;
     const MutexLock lock(mutex_);
     index_.Set(stored);
+    recent_.Set(stored);
     for (std::set<RunId>* set : {&unread, &doubted_, &unreadable_, &hidden_}) set->erase(stored.entry.id);
     return true;
   }));
@@ -67,6 +76,7 @@ Result<ChangeLog::News> ShardIndex::Follow() {
     if (doubted_.erase(run) > 0) hidden_.insert(run);
     unreadable_.insert(run);
     index_.Erase(run);
+    recent_.Erase(run);
   }
   followed_from_ = start;
   return news;
@@ -84,9 +94,11 @@ Result<> ShardIndex::ListMore(std::size_t count) {
     suspects_.insert(run);
     unreadable_.insert(run);
     index_.Erase(run);
+    recent_.Erase(run);
   }
   for (const StoredEntry& stored : page.entries) {
     index_.Set(stored);
+    recent_.Set(stored);
     unreadable_.erase(stored.entry.id);
   }
   next_page_ = page.next.value_or("");
@@ -109,14 +121,41 @@ bool ShardIndex::is_complete() const {
   return is_complete_;
 }
 
-Result<SearchShard::Reply> ShardIndex::Search(const RunQuery& query, const ClusterView& view, Time asked) {
+Result<> ShardIndex::CatchUpUnlessListing(Time asked) {
   if (const MutexLock lock(mutex_); is_long_listing_) return StillListing();
-  TRY(CatchUp(asked));
+  return CatchUp(asked);
+}
+
+Result<SearchShard::Reply> ShardIndex::Search(const RunQuery& query, const ClusterView& view, Time asked) {
+  return Search(SearchShard{shard_, query}, view, asked);
+}
+
+Result<SearchShard::Reply> ShardIndex::Search(const SearchShard& request, const ClusterView& view, Time asked) {
+  const std::optional<ListingOptions>& listing = request.listing;
+  TRY(CatchUpUnlessListing(listing && listing->is_follow_up ? asked - kLagOfFollowUp : asked));
   const MutexLock lock(mutex_);
   if (!is_complete_) return StillListing();
-  SearchShard::Reply reply = index_.Search(query, view);
+  SearchShard::Reply reply = index_.Search(request.query, view);
   reply.unreadable.assign(unreadable_.begin(), unreadable_.end());
+  if (!listing) return reply;
+  std::erase_if(reply.runs, [&](RunId id) REQUIRES(mutex_) {
+    const RecentRuns::Run* run = recent_.Find(id);
+    if (run == nullptr || run->era != listing->era || doubted_.contains(id)) return false;
+    reply.summaries.push_back(run->summary);
+    return true;
+  });
   return reply;
+}
+
+Result<std::map<RunId, RecentRuns::Run>> ShardIndex::FindRecent(std::span<const RunId> runs, Time asked) {
+  TRY(CatchUpUnlessListing(asked));
+  const MutexLock lock(mutex_);
+  if (!is_complete_) return StillListing();
+  std::map<RunId, RecentRuns::Run> found;
+  for (const RunId id : runs) {
+    if (const RecentRuns::Run* run = recent_.Find(id)) found[id] = *run;
+  }
+  return found;
 }
 
 }  // namespace tine

@@ -4,6 +4,7 @@
 
 #include "base/mutex.h"
 #include "cluster/catalog/change_log.h"
+#include "cluster/catalog/recent_runs.h"
 #include "cluster/catalog/run_index.h"
 #include "cluster/catalog/run_table.h"
 
@@ -17,8 +18,9 @@ class ShardIndex {
   using Time = std::chrono::steady_clock::time_point;
   // A reader that stays away for longer may have to list the shard again.
   static constexpr std::chrono::seconds kLogKept{60};
+  static constexpr std::chrono::seconds kLagOfFollowUp{2};
 
-  ShardIndex(RunTable& table, unsigned shard) : table_(table), shard_(shard), log_(table.LogOf(shard)) {}
+  ShardIndex(RunTable& table, unsigned shard);
 
   // Takes in every write that was made before `asked`. Callers that wait share one reading. While it is not complete,
   // it also lists some more.
@@ -35,12 +37,17 @@ class ShardIndex {
   // As of a CatchUp that it makes. kUnavailable unless it is then complete; and at once, amid a long listing.
   Result<SearchShard::Reply> Search(const RunQuery& query, const ClusterView& view,
                                     Time asked = std::chrono::steady_clock::now());
+  // The same for a request, whose `listing` may ask for summaries.
+  Result<SearchShard::Reply> Search(const SearchShard& request, const ClusterView& view, Time asked);
+  // Likewise, those of `runs` that are recent.
+  Result<std::map<RunId, RecentRuns::Run>> FindRecent(std::span<const RunId> runs, Time asked);
   auto With(const auto& body) {
     const MutexLock lock(mutex_);
     return body(index_);
   }
 
  private:
+  Result<> CatchUpUnlessListing(Time asked);
   Result<ChangeLog::News> Follow() REQUIRES(reading_);
   Result<> ListMore(std::size_t count) REQUIRES(reading_);
 
@@ -57,6 +64,7 @@ class ShardIndex {
 
   mutable Mutex mutex_;
   RunIndex index_ GUARDED_BY(mutex_);
+  RecentRuns recent_ GUARDED_BY(mutex_);
   bool is_complete_ GUARDED_BY(mutex_) = false;
   bool is_long_listing_ GUARDED_BY(mutex_) = false;
   std::set<RunId> doubted_ GUARDED_BY(mutex_);

@@ -27,7 +27,7 @@ bool IsForAnybody(const UserRequest& request) {
   const bool tells_of_no_run = IsAnyOf<PlaceFile, ReadEra, ReadConfig, ReadWeightsRevision, SurveyNodes, ListUnheard,
                                        CountShortRuns, CountDuties, ListTransients>(request);
   return tells_of_no_run || IsAnyOf<Relay, SubmitRun, FindRun, SearchForRun, ListRuns, ListRunsFrom, StopRun,
-                                    SpreadRemoval, ShowUsage, SaveDiagnosis>(request);
+                                    SpreadRemoval, ShowUsage, SaveDiagnosis, ReadDigests>(request);
 }
 
 std::string_view DeedOf(const UserRequest& request) {

@@ -120,7 +120,7 @@ void Indexer::Ask(unsigned shard, ShardIndex& index, const ClusterView& view) {
   }
 }
 
-Result<SearchShard::Reply> Indexer::Search(const RunQuery& query) {
+Result<SearchShard::Reply> Indexer::Search(const RunQuery& query, std::optional<ListingOptions> listing) {
   struct Gathering {
     Mutex mutex;
     std::condition_variable_any changed;
@@ -144,13 +144,14 @@ Result<SearchShard::Reply> Indexer::Search(const RunQuery& query) {
         if (all->replies.contains(shard) || place >= nodes.size()) continue;
         ++all->unanswered;
       }
-      peers_.Scatter({&nodes[place], 1}, SearchShard{shard, query}, [all, shard](const std::vector<Bytes>& replies) {
-        Result<SearchShard::Reply> reply = DecodeReply<SearchShard::Reply>(replies.front());
-        const MutexLock lock(all->mutex);
-        --all->unanswered;
-        reply ? void(all->replies.emplace(shard, *std::move(reply))) : void(all->error = reply.error());
-        all->changed.notify_all();
-      });
+      peers_.Scatter({&nodes[place], 1}, SearchShard{shard, query, listing},
+                     [all, shard](const std::vector<Bytes>& replies) {
+                       Result<SearchShard::Reply> reply = DecodeReply<SearchShard::Reply>(replies.front());
+                       const MutexLock lock(all->mutex);
+                       --all->unanswered;
+                       reply ? void(all->replies.emplace(shard, *std::move(reply))) : void(all->error = reply.error());
+                       all->changed.notify_all();
+                     });
     }
     const MutexLock lock(all->mutex);
     all->changed.wait_for(all->mutex, kSearchPatience, is_over);
@@ -159,7 +160,8 @@ Result<SearchShard::Reply> Indexer::Search(const RunQuery& query) {
   all->changed.wait(all->mutex, is_over);
   if (all->replies.size() < RunTable::kShards) return Fail(ErrorKind::kUnavailable, "{}", all->error.message);
   SearchShard::Reply sum;
-  for (const auto& [shard, reply] : all->replies) {
+  for (auto& [shard, reply] : all->replies) {
+    std::ranges::move(reply.summaries, std::back_inserter(sum.summaries));
     sum.runs.insert(sum.runs.end(), reply.runs.begin(), reply.runs.end());
     sum.unreadable.insert(sum.unreadable.end(), reply.unreadable.begin(), reply.unreadable.end());
     sum.count += reply.count;

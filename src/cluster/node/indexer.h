@@ -19,7 +19,7 @@ class Indexer {
   std::shared_ptr<ShardIndex> Of(unsigned shard);
 
   // Of the whole cluster: asks those who keep each shard's index. It blocks.
-  Result<SearchShard::Reply> Search(const RunQuery& query);
+  Result<SearchShard::Reply> Search(const RunQuery& query, std::optional<ListingOptions> listing = {});
 
  private:
   struct Kept {

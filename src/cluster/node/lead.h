@@ -30,6 +30,7 @@ class Lead {
   // Whether there is nothing left for this lead to do.
   bool over() const { return life_.stop_requested(); }
   void Tick(Deadline now);
+  StoredEntry known() const;
   Ownership owner() const { return Ownership::Of(known().entry.spec); }
 
   void Watch(WatchRun request, Respond<WatchRun> respond);
@@ -82,7 +83,6 @@ class Lead {
   // The same, once its tasks have had a moment to save what a debugger needs.
   void AbortSoon(Error why);
   void SayWait(std::optional<std::string> what);
-  StoredEntry known() const;
   std::optional<std::string> waiting_for() const;
 
   const Catalog& catalog_;

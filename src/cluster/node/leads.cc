@@ -1,6 +1,7 @@
 #include "cluster/node/leads.h"
 
 #include "cluster/node/crash_log.h"
+#include "cluster/node/reminders.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -9,8 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kTickInterval = 200ms;
-// A run's steward sends news of it much more often than this, unless it is no longer ours.
-constexpr auto kSilence = 6s;
 constexpr std::size_t kMaxWaitingPerUser = 2000;
 constexpr std::size_t kMostRecovering = 1000;
 
@@ -62,6 +61,7 @@ void Leads::Learn(const StoredEntry& news) {
   std::unique_lock lock(mutex_);
   if (const auto found = turns_.find(entry.id); found != turns_.end()) {
     found->second.last_news = After(0s);
+    if (std::exchange(found->second.revision, news.revision) != news.revision) found->second.last_change = After(0s);
     const std::shared_ptr<Lead> lead = found->second.lead;
     lock.unlock();
     return lead->Learn(news);
@@ -76,7 +76,8 @@ void Leads::Learn(const StoredEntry& news) {
   if (!is_resumed && !queue_.Add(entry.id, place, After(0s))) return Refuse(news);
   turns_[entry.id] = {.lead = std::make_shared<Lead>(catalog_, engine_, news),
                       .place_to_take = is_resumed ? std::optional(place) : std::nullopt,
-                      .last_news = After(0s)};
+                      .last_news = After(0s),
+                      .revision = news.revision};
   is_resumed ? GiveThreadLocked({entry.id}) : StartDueLocked();
   if (turns_.size() == 1) wakeup_.Ring();
 }
@@ -160,13 +161,21 @@ void Leads::ForgetLocked(RunId run) {
 
 void Leads::Tick(const std::stop_token& stop) {
   std::vector<std::pair<RunId, std::shared_ptr<Lead>>> leads;
+  std::optional<std::pair<etcd::Incarnation, etcd::Era>> life;
   while (wakeup_.Sleep(std::exchange(leads, {}).empty() ? std::chrono::milliseconds(1h) : kTickInterval, stop)) {
     {
       const std::lock_guard lock(mutex_);
+      // Its runs may have passed to others meanwhile, or been forgotten.
+      const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+      const auto own = view->live.find(catalog_.peers.self());
+      const std::pair now(own != view->live.end() ? own->second : kUnproven, catalog_.census.era());
+      const bool has_rejoined = std::exchange(life, now).value_or(now) != now;
       std::vector<RunId> silent;
       for (auto& [run, turn] : turns_) {
         leads.emplace_back(run, turn.lead);
-        if (!Passed(turn.last_news + catalog_.peers.health().timeout_scale()(kSilence))) continue;
+        const auto silence = Reminders::LongestSilence(turn.last_news - turn.last_change);
+        if (!has_rejoined && !Passed(turn.last_news + catalog_.peers.health().timeout_scale()(silence))) continue;
+        if (has_rejoined) turn.last_change = After(0s);
         turn.last_news = After(0s);
         silent.push_back(run);
       }

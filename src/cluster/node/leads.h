@@ -33,6 +33,8 @@ class Leads {
     bool has_thread = false;
     bool started = false;  // The queue has let it.
     Deadline last_news;
+    etcd::Revision revision = 0;  // Of that news.
+    Deadline last_change = last_news;
   };
 
   void Refuse(const StoredEntry& stored);

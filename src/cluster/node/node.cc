@@ -23,7 +23,7 @@ Node::Node(std::unique_ptr<NodeNetwork> network, std::unique_ptr<Roles> roles, W
       web_(std::move(web)),
       web_threads_(kWebThreads, kMostWebRequestsQueued) {}
 
-Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
+Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web, MakeDigest make_digest) {
   // The port comes first: it keeps a second process of the same node away from the folder.
   std::unique_ptr<NodeNetwork> network = TRY(NodeNetwork::Open(config));
   const auto count_breaks = std::bind_front(&NodeNetwork::CountEtcdBreaks, network.get());
@@ -35,6 +35,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
        std::bind_front(&NodeNetwork::CountLostQuorums, network.get()),
        std::bind_front(&NodeNetwork::AllegianceOfMember, network.get()),
        std::bind_front(&NodeNetwork::VotesOfOtherMembers, network.get())}));
+  roles->MakeDigestsBy(std::move(make_digest));
   roles->LimitSubmissions(std::bind_front(&NodeNetwork::CheckRoomInEtcd, network.get()));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
   network->transport().ServeProbes([&network = *network, &roles = *roles] {

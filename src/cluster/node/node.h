@@ -24,9 +24,11 @@ class Node {
 
   // Answers a user who speaks HTTP to the node's port. Called from a few threads, and may block.
   using Web = std::function<void(Node& node, BlockingStream& stream)>;
+  using MakeDigest =
+      std::function<Result<Bytes>(RunId run, const std::function<Bytes(ByteView)>& door)>;  // See Digester.
 
   // Does not wait for etcd, so that a node whose cluster is gone can still give out what it keeps.
-  static Result<std::unique_ptr<Node>> Start(const NodeConfig& config, Web web);
+  static Result<std::unique_ptr<Node>> Start(const NodeConfig& config, Web web, MakeDigest make_digest);
   ~Node();
 
   // For the Web. `Ask` gives what that user's own client would get for an encoded UserRequest, and blocks.

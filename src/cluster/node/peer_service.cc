@@ -37,7 +37,8 @@ void PassOn(Peers& peers, NodeId node, const Request& request, const Respond<Req
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
                          Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs, Witness& witness,
-                         const etcd::Membership& membership, etcd::EraStore& eras, PackSaver& pack_saver)
+                         const etcd::Membership& membership, etcd::EraStore& eras, PackSaver& pack_saver,
+                         Digester& digester)
     : catalog_(catalog),
       logs_(logs),
       leads_(leads),
@@ -49,6 +50,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       membership_(membership),
       eras_(eras),
       pack_saver_(pack_saver),
+      digester_(digester),
       reads_(4, kMaxQueued),
       writes_(8, kMaxQueued),
       long_proofs_(64, kMaxQueued),  // Most of them wait for a reading that they share.
@@ -59,6 +61,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       searches_(RunTable::kShards, kMaxQueued),
       packs_(16, kMaxQueued),
       showings_(32, kMaxQueued),
+      collecting_(32, kMaxQueued),
       guarding_(4, kMaxQueued) {}
 
 template <Relayable Request>
@@ -205,8 +208,13 @@ void PeerService::Serve(CheckCopies request, Respond<CheckCopies> respond) {
 
 void PeerService::Serve(SearchShard request, Respond<SearchShard> respond) {
   RespondFrom(searches_, std::move(respond), [this, request = std::move(request), asked = After(0s)] {
-    return catalog_.indexer.Of(request.shard % RunTable::kShards)->Search(request.query, *catalog_.peers.view(), asked);
+    return catalog_.indexer.Of(request.shard % RunTable::kShards)->Search(request, *catalog_.peers.view(), asked);
   });
+}
+
+void PeerService::Serve(CollectDigests request, Respond<CollectDigests> respond) {
+  RespondFrom(collecting_, std::move(respond),
+              [this, request = std::move(request)] { return digests_.Collect(request); });
 }
 
 void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {

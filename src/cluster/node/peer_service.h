@@ -2,6 +2,8 @@
 
 #include "cluster/catalog/presence.h"
 #include "cluster/node/collector.h"
+#include "cluster/node/digest_cache.h"
+#include "cluster/node/digester.h"
 #include "cluster/node/dispatch.h"
 #include "cluster/node/gauge.h"
 #include "cluster/node/leads.h"
@@ -19,7 +21,7 @@ class PeerService {
  public:
   PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, Repairer& repairer,
               const Gauge& gauge, const ConfigRelay& configs, Witness& witness, const etcd::Membership& membership,
-              etcd::EraStore& eras, PackSaver& pack_saver);
+              etcd::EraStore& eras, PackSaver& pack_saver, Digester& digester);
 
   // A Peers::Handler.
   void Handle(PeerRequest request, Rpc::Reply reply);
@@ -52,6 +54,8 @@ class PeerService {
   void Serve(MendRuns request, Respond<MendRuns> respond);
   void Serve(CheckCopies request, Respond<CheckCopies> respond);
   void Serve(SearchShard request, Respond<SearchShard> respond);
+  void Serve(CollectDigests request, Respond<CollectDigests> respond);
+  void Serve(const DigestRun& request, Respond<DigestRun> respond) { digester_.Serve(request, std::move(respond)); }
   void Serve(RecallRun request, Respond<RecallRun> respond);
   void Serve(NoteRemoval request, Respond<NoteRemoval> respond);
   void Serve(SaveTombstone request, Respond<SaveTombstone> respond);
@@ -96,6 +100,8 @@ class PeerService {
   const etcd::Membership& membership_;
   etcd::EraStore& eras_;
   PackSaver& pack_saver_;
+  Digester& digester_;
+  DigestCache digests_{catalog_};
   Presence presence_{catalog_.holdings, catalog_.vault};
   Succession succession_{catalog_, leads_};
   RelayGuard guard_{catalog_, leads_, configs_};
@@ -113,8 +119,9 @@ class PeerService {
   WorkerPool checks_;
   WorkerPool searches_;
   WorkerPool packs_;
-  WorkerPool showings_;  // Each may wait for `packs_` on other nodes.
-  WorkerPool guarding_;  // It posts to the others.
+  WorkerPool showings_;    // Each may wait for `packs_` on other nodes.
+  WorkerPool collecting_;  // Each may wait for leads' digests.
+  WorkerPool guarding_;    // It posts to the others.
 };
 
 }  // namespace tine

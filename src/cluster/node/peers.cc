@@ -21,7 +21,8 @@ bool MayTransientAsk(const PeerRequest& request) {
 
 // How long a lead may take to answer on purpose, beyond which its silence is looked into.
 std::chrono::milliseconds Hold(const PeerRequest& request) {
-  if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun, ShowTest>(request)) return 2s;
+  if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun, ShowTest, DigestRun>(request)) return 2s;
+  if (IsOneOf<CollectDigests>(request)) return 3s;
   return IsOneOf<WatchRun>(request) ? WatchRun::kHold + 100ms : 0ms;
 }
 
@@ -44,7 +45,8 @@ std::chrono::seconds Patience(const PeerRequest& request) {
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
   if (IsOneOf<GetBlobs, SealLog, ShowRun, ShowTest, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval,
-              SaveTombstone, SaveSettings, SearchShard, PlacePack, NotePack, NoteOwners>(request))
+              SaveTombstone, SaveSettings, SearchShard, PlacePack, NotePack, NoteOwners, CollectDigests, DigestRun>(
+          request))
     return 15s;
   // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;

@@ -136,7 +136,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
                 [this, slots = config.slots] { return engine_->workload().busy_slots >= slots; }),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
-                    surroundings.membership, eras_, pack_saver_),
+                    surroundings.membership, eras_, pack_saver_, digester_),
       user_service_(catalog_, weights_, configs_, config_relay_, tombstone_mover_, transient_registry_,
                     std::bind_front(&Roles::Recover, this), std::bind_front(&Roles::DescribeMember, this),
                     std::bind_front(&CensusTaker::AwaitAdmission, &census_taker_)) {}

@@ -40,6 +40,7 @@ class Roles {
   Engine& engine() { return *engine_; }
 
   void LimitSubmissions(UserService::CheckRoom check) { user_service_.LimitSubmissions(std::move(check)); }
+  void MakeDigestsBy(Digester::Make make) { digester_.set_make(std::move(make)); }
   void Serve(const ClientRequest& client) { user_service_.Handle(client); }
   Result<> CheckNotRevoked(const User& user) { return user_service_.CheckNotRevoked(user); }
   ClusterConfig config() const { return config_relay_.config(); }
@@ -126,6 +127,7 @@ class Roles {
   const Gauge gauge_;
   PeerService peer_service_;
   UserService user_service_;
+  Digester digester_{catalog_, leads_, user_service_};
 };
 
 }  // namespace tine

@@ -216,6 +216,21 @@ Result<> AddFromElsewhere(const Catalog& catalog, std::set<RunId> left_out, std:
   return {};
 }
 
+Result<std::vector<StoredEntry>> ReadFound(const Catalog& catalog, const SearchShard::Reply& found,
+                                           const RunTable::Filter& filter) {
+  std::set<RunId> unread(found.runs.begin(), found.runs.end());
+  unread.insert(found.unreadable.begin(), found.unreadable.end());
+  std::vector<StoredEntry> entries;
+  TRY(catalog.table.ReadEach(std::vector(unread.begin(), unread.end()), [&](const StoredEntry& stored) -> Result<bool> {
+    if (stored.revision == 0) return true;
+    unread.erase(stored.entry.id);
+    if (filter(stored.entry)) entries.push_back(stored);
+    return true;
+  }));
+  TRY(AddFromElsewhere(catalog, std::move(unread), entries));
+  return entries;
+}
+
 }  // namespace
 
 Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted, Search search, StaleCopy stale) {
@@ -262,21 +277,9 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const
 }
 
 Result<std::vector<StoredEntry>> SearchDespiteDamage(const Catalog& catalog, const RunQuery& query,
-                                                     const RunTable::Filter& filter, std::uint64_t* count) {
-  Result<SearchShard::Reply> found = catalog.indexer.Search(query);
-  if (!found) return ListDespiteDamage(catalog, filter);
-  std::set<RunId> unread(found->runs.begin(), found->runs.end());
-  unread.insert(found->unreadable.begin(), found->unreadable.end());
-  std::vector<StoredEntry> entries;
-  TRY(catalog.table.ReadEach(std::vector(unread.begin(), unread.end()), [&](const StoredEntry& stored) -> Result<bool> {
-    if (stored.revision == 0) return true;
-    unread.erase(stored.entry.id);
-    if (filter(stored.entry)) entries.push_back(stored);
-    return true;
-  }));
-  TRY(AddFromElsewhere(catalog, std::move(unread), entries));
-  if (count != nullptr) *count = found->count;
-  return entries;
+                                                     const RunTable::Filter& filter) {
+  const Result<SearchShard::Reply> found = catalog.indexer.Search(query);
+  return found ? ReadFound(catalog, *found, filter) : ListDespiteDamage(catalog, filter);
 }
 
 Result<std::uint64_t> CountShort(const Catalog& catalog, std::vector<NodeId> absent) {
@@ -290,7 +293,7 @@ Result<std::uint64_t> CountShort(const Catalog& catalog, std::vector<NodeId> abs
 }
 
 Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const User& user, const ListRunsFrom& request) {
-  const Census census = TRY(catalog.census.ReadComplete());
+  const etcd::Era era = request.is_follow_up ? catalog.census.era() : TRY(catalog.census.ReadComplete()).era;
   LowestIds<RunSummary> runs(request.first);
   const auto add = [&](const RunEntry& entry) {
     if (entry.removed() || !MayRead(user, entry.spec)) return;
@@ -304,16 +307,23 @@ Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const User& us
     add(entry);
     return false;
   };
-  std::uint64_t left_out = 0;
-  const bool wants_all = request.only.finds_all();
+  std::optional<SearchShard::Reply> found;
+  if (!request.only.finds_all()) {
+    Result<SearchShard::Reply> searched = catalog.indexer.Search({request.only}, {{era, request.is_follow_up}});
+    if (!searched && request.is_follow_up) return std::unexpected(searched.error());
+    if (searched) found = *std::move(searched);
+  }
+  for (const Bytes& summary : found ? std::span(found->summaries) : std::span<Bytes>()) {
+    const RunSummary run = TRY(Decode<RunSummary>(summary, "summary"));
+    if (Ownership::Of(run).Admits(user) && runs.Wants(run.id)) runs.Add(run.id, run);
+  }
   for (const StoredEntry& stored :
-       TRY(wants_all ? ListDespiteDamage(catalog, needs_closer_look)
-                     : SearchDespiteDamage(catalog, {request.only}, needs_closer_look, &left_out))) {
+       TRY(found ? ReadFound(catalog, *found, needs_closer_look) : ListDespiteDamage(catalog, needs_closer_look))) {
     if (catalog.census.IsInDoubt(stored.entry)) return BeingPutBack(stored.entry.id);
     add(TRY(ConfirmRecorded(catalog, stored)));
   }
-  if (catalog.census.era() != census.era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
-  return ListRunsFrom::Reply{runs.Take(), runs.next(), left_out};
+  if (catalog.census.era() != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
+  return ListRunsFrom::Reply{runs.Take(), runs.next(), found ? found->count : 0};
 }
 
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run) {

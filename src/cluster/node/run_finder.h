@@ -30,8 +30,8 @@ Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);
 // revision that could be written on, and whatever `filter` would say. It is left out only if every node says that it
 // has no such run.
 Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter);
-// The same for those that the query finds, and perhaps others. If the indexes have answered, `count` is theirs.
+// The same for those that the query finds, and perhaps others.
 Result<std::vector<StoredEntry>> SearchDespiteDamage(const Catalog& catalog, const RunQuery& query,
-                                                     const RunTable::Filter& filter, std::uint64_t* count = nullptr);
+                                                     const RunTable::Filter& filter);
 
 }  // namespace tine

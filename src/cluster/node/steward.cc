@@ -34,7 +34,9 @@ void Steward::Run(const std::stop_token& stop) {
 
 Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view) {
   std::optional<Result<Census>> census;
-  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled))) {
+  const std::vector<StoredEntry> unsettled = TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled));
+  reminders_.TellFormerLeads(shards, unsettled);
+  for (const StoredEntry& stored : unsettled) {
     if (catalog_.census.IsInDoubt(stored.entry)) {
       if (!census) census = catalog_.census.ReadComplete();
       if (*census) TRY(Resolve(stored, **census));
@@ -44,7 +46,7 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
       TRY(Reassign(stored, view));
       continue;
     }
-    catalog_.TellLeadOf(stored);
+    reminders_.RemindIfDue(stored);
   }
   return {};
 }

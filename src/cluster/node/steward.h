@@ -5,6 +5,7 @@
 #include "base/wakeup.h"
 #include "base/worker_pool.h"
 #include "cluster/node/catalog.h"
+#include "cluster/node/reminders.h"
 
 namespace tine {
 
@@ -25,7 +26,8 @@ class Steward {
   Result<> SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop);
 
   const Catalog& catalog_;
-  Deadline last_sweep_;                       // These three belong to `thread_`.
+  Reminders reminders_{catalog_};
+  Deadline last_sweep_;                       // These four belong to `thread_`.
   std::map<unsigned, etcd::Era> checked_in_;  // By shard.
   std::vector<unsigned> swept_shards_;
 

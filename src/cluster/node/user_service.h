@@ -8,6 +8,7 @@
 #include "cluster/etcd/queued_request.h"
 #include "cluster/node/catalog.h"
 #include "cluster/node/config_relay.h"
+#include "cluster/node/digest_cache.h"
 #include "cluster/node/run_finder.h"
 #include "cluster/node/tombstone_mover.h"
 #include "cluster/node/transient_registry.h"
@@ -83,6 +84,9 @@ class UserService {
     return catalog_.FindHolders(request.run);
   }
   Result<etcd::Transients> Serve(const User& /*user*/, ListTransients /*request*/) { return transients_.transients(); }
+  Result<Digests> Serve(const User& user, const ReadDigests& request) {
+    return ReadDigestsFor(catalog_, user, request.runs);
+  }
 
   Result<> NameExcerpt(const User& user, const SubmitRun& request);
   Result<> RemoveExcerptOf(const RunEntry& entry);

@@ -50,7 +50,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   Outcome outcome;
   stopwatch_.emplace();
   is_under_way_ = true;
-  const bool is_test = start_.ticket->job.tests && id().task.depth() == 1 && !start_.remake;
+  const bool is_test = start_.ticket->job.tests && !id().task.is_root() && !start_.remake;
   Result<schedule::Answer> answer = is_test ? RunTest(pooled, outcome.cost) : RunAndPack(pooled, outcome.cost);
   is_under_way_ = false;
   if (const Error* why = why_it_gave_way_; why != nullptr && !answer) {
@@ -165,12 +165,18 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
 // Nothing of a listed test is merged, so one that outgrows the node can be stopped by itself.
 Result<schedule::Answer> Attempt::RunTest(PooledRunner& pooled, schedule::Cost& cost) {
   Stake stake(site_->cache->account(), [this] { Stop(); });
+  const std::uint32_t number = TaskId::FirstTryOf(id().task.AncestorAt(1).number());
+  const SpillRelief::Member member(site_->spill_relief, number, [this] { Stop(); });
+  in_test_ = &member;
   Result<schedule::Answer> answer = RunAndPack(pooled, cost);
-  if (answer || stake.Check()) return answer;
-  pooled.runner.reset();
-  Error why = stake.Check().error();
-  const std::uint32_t number = TaskId::FirstTryOf(id().task.number());
-  if (pooled.site != site_) return std::unexpected(why);
+  in_test_ = nullptr;
+  Result<> going = member.Check();
+  if (going && !answer) going = stake.Check();
+  if (answer && going) return answer;
+  if (!going) pooled.runner.reset();
+  Error why = going ? answer.error() : going.error();
+  const bool is_named = id().task.depth() == 1 && (!going || why.code == ErrorCode::kTaskTooLarge);
+  if (!is_named || pooled.site != site_) return std::unexpected(why);
   const auto list = site_->context->test_list->Read(start_.ticket->job, reader_);
   if (list && number < (*list)->tests.size()) {
     why.message = fmt::format("test {} was given up: {}", (*list)->tests[number].name, why.message);
@@ -186,6 +192,7 @@ Result<Hash> Attempt::Put(ByteView bytes) {
 
 void Attempt::OnMade(const Hash& hash, std::size_t size_bytes) {
   made_.Add(hash, size_bytes);
+  if (in_test_ != nullptr) in_test_->OnMade(hash);
   if (start_.remake) remade_.push_back(hash);
   if (!driver_.alone()) fresh_.Add(hash, size_bytes);
 }
@@ -250,7 +257,7 @@ schedule::Forecast Attempt::Foresee(const ForkSpec& fork) {
   const std::vector<ChildHint> hints = std::exchange(hints_, {});
   const auto leadership = id().task.is_root() ? driver_.FindLeadership(id().run, start_.ticket->epoch) : nullptr;
   if (!leadership) return JobHistory().Foresee(fork, hints);
-  return leadership->history().Foresee(driver_.histories(), *start_.ticket, fork, hints);
+  return leadership->history().Foresee([&] { return driver_.histories().Load(*start_.ticket); }, fork, hints);
 }
 
 Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {

@@ -149,6 +149,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Reader reader_{*this};
   AttemptCheckpoints checkpoints_{driver_, start_};
   std::optional<KeptSeries> kept_;
+  const SpillRelief::Member* in_test_ = nullptr;
   Sleeper sleeper_;
   TurnWatch turn_watch_;
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.

@@ -40,6 +40,12 @@ std::size_t MostFetching(const Engine::Options& options) {
   return 2 * std::max(MostSlotsWithin(options.memory_bytes), options.slots) - options.slots;
 }
 
+std::vector<NodeId> KeepersOfHistories(Scheduler& scheduler) {
+  std::vector<NodeId> nodes = scheduler.peers().Trusted();
+  std::erase_if(nodes, IsTransient);
+  return nodes;
+}
+
 schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob,
                                    std::function<std::uint32_t(RunId)> spill_faults,
                                    std::function<schedule::BlobTraffic(RunId)> traffic,
@@ -100,7 +106,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     const auto mail = FromWire<Mail>(bytes);
     // The scheduler sends again whatever it needs an answer to, so this costs only time.
     if (!mail) return spdlog::warn("dropped a message from {}: {}", ToString(from), mail.error().message);
-    if (mail->history) histories_.SaveLater(*mail->history);
+    history_exchange_.OnMail(from, *mail);
     Tell([&](Scheduler& scheduler) {
       for (const schedule::Message& message : mail->messages) scheduler.OnMessage(from, message);
     });
@@ -170,18 +176,15 @@ Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
       scheduler.Resign(ticket.run, ticket.epoch);
       return std::unexpected(site.error());
     }
+    deferred_.emplace_back(
+        [this, ticket, nodes = KeepersOfHistories(scheduler)] { history_exchange_.BeginSearch(ticket, nodes); });
     auto leadership = leaderships_[{ticket.run, ticket.epoch}] = std::make_shared<Leadership>();
     return MakeLedRun(*this, *std::move(site), ticket.epoch, std::move(leadership));
   });
 }
 
-void Driver::SaveHistory(RunId run, const HistoryFile& file) {
-  if (alone()) return histories_.Save(file);  // Its process is about to end.
-  histories_.SaveLater(file);
-  const Bytes mail = ToWire(Mail{.run = run, .history = file});
-  for (const NodeId node : Tell([](Scheduler& scheduler) { return scheduler.peers().Trusted(); })) {
-    transport_->Send(node, Channel::kSchedule, mail);
-  }
+void Driver::SaveHistory(const RunTicket& ticket, const HistoryFile& file) {
+  history_exchange_.Save(ticket, file, Tell(KeepersOfHistories));
 }
 
 std::set<RunId> Driver::ListRunsOnDisk() {
@@ -390,6 +393,7 @@ void Driver::Apply(const schedule::ForgetRun& forget) {
   auto entry = sites_.extract(forget.run);
   if (!entry) return;
   deferred_.emplace_back([this, site = entry.mapped()] {
+    history_exchange_.EndSearch(site->run);
     site->ended.request_stop();
     purger_.Post([this, site] { runners_.Purge(*site); });
   });

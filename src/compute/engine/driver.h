@@ -6,6 +6,7 @@
 
 #include "compute/engine/checkpoint_service.h"
 #include "compute/engine/desk.h"
+#include "compute/engine/history_exchange.h"
 #include "compute/engine/lane.h"
 #include "compute/engine/leadership.h"
 #include "compute/engine/runners.h"
@@ -58,9 +59,8 @@ class Driver final : public Engine {
   bool alone() const { return transport_ == nullptr; }
   std::size_t node_count() const { return node_count_; }  // Those that are live.
   RunServices& services() const { return services_; }
-  const Histories& histories() const { return histories_; }
-  // On every node that is live.
-  void SaveHistory(RunId run, const HistoryFile& file);
+  HistoryExchange& histories() { return history_exchange_; }
+  void SaveHistory(const RunTicket& ticket, const HistoryFile& file);
   Runners& runners() { return runners_; }
   Transfers& transfers() { return transfers_; }
   CheckpointService& checkpoints() { return checkpoints_; }
@@ -123,6 +123,7 @@ class Driver final : public Engine {
   std::atomic<std::size_t> node_count_ = 1;
   Cache cache_;
   Histories histories_;
+  HistoryExchange history_exchange_{histories_, transport_};
   Runners runners_;
   Transfers transfers_;
   CheckpointService checkpoints_;

@@ -19,16 +19,24 @@ struct Stored {
   TINE_FIELDS(history, checksum)
 };
 
-Hash JobOf(const RunTicket& ticket) { return HashValues("job", ticket.user, ticket.name); }
 Hash ChecksumOf(const JobHistory& history) { return HashValues("history 1", history); }
 
 }  // namespace
 
-JobHistory Histories::Load(const RunTicket& ticket) const {
-  if (folder_.empty()) return {};
-  const std::string contents = ReadSmallFile(folder_ / JobOf(ticket).Hex()).value_or("");
-  Result<Stored> stored = Decode<Stored>(AsBytes(contents), "history");
-  return stored && stored->checksum == ChecksumOf(stored->history) ? std::move(stored->history) : JobHistory();
+std::optional<AgedHistory> Histories::Read(const Hash& job) const {
+  if (folder_.empty()) return std::nullopt;
+  const std::string contents = ReadSmallFile(folder_ / job.Hex()).value_or("");
+  std::error_code error;
+  const fs::file_time_type written = fs::last_write_time(folder_ / job.Hex(), error);
+  if (error || !Parse(AsBytes(contents))) return std::nullopt;
+  return AgedHistory{.contents = ToBytes(AsBytes(contents)),
+                     .age = std::chrono::abs(fs::file_time_type::clock::now() - written)};
+}
+
+std::optional<JobHistory> Histories::Parse(ByteView contents) {
+  Result<Stored> stored = Decode<Stored>(contents, "history");
+  if (!stored || stored->checksum != ChecksumOf(stored->history)) return std::nullopt;
+  return std::move(stored->history);
 }
 
 HistoryFile Histories::FileOf(const RunTicket& ticket, const JobHistory& history) {
@@ -63,10 +71,10 @@ void Histories::RemoveOldest() const {
   }
 }
 
-schedule::Forecast RunHistory::Foresee(const Histories& histories, const RunTicket& ticket, const ForkSpec& fork,
+schedule::Forecast RunHistory::Foresee(const std::function<JobHistory()>& load, const ForkSpec& fork,
                                        std::span<const ChildHint> hints) {
   const MutexLock lock(mutex_);
-  if (!past_) past_ = histories.Load(ticket);
+  if (!past_) past_ = load();
   for (std::uint32_t index = 0; index < hints.size(); ++index) {
     const std::uint32_t number = fork.first_child + index;
     if (!hints[index].name.empty()) named_[number] = KeyOfChild(hints[index].name, number);

@@ -8,11 +8,17 @@
 
 namespace tine::engine {
 
-// One job's file. Any node may lead its next run, so a lead sends it to them all.
+// One job's file.
 struct HistoryFile {
   Hash job;  // Of its user and its name.
   Bytes contents;
   TINE_FIELDS(contents, job)
+};
+
+struct AgedHistory {
+  Bytes contents;                  // Empty if there is none.
+  std::chrono::nanoseconds age{};  // By the clock of the node that has it.
+  TINE_FIELDS(contents, age)
 };
 
 // A node's folder of them. What cannot be read or written is done without. Thread-safe.
@@ -21,7 +27,10 @@ class Histories {
   // With no folder, nothing is remembered.
   explicit Histories(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  JobHistory Load(const RunTicket& ticket) const;
+  static Hash JobOf(const RunTicket& ticket) { return HashValues("job", ticket.user, ticket.name); }
+  // Both give nothing unless it is sound.
+  std::optional<AgedHistory> Read(const Hash& job) const;
+  static std::optional<JobHistory> Parse(ByteView contents);
   static HistoryFile FileOf(const RunTicket& ticket, const JobHistory& history);
   void Save(const HistoryFile& file);
   // It does not block.
@@ -39,7 +48,7 @@ class Histories {
 class RunHistory {
  public:
   // For a fork of the root.
-  schedule::Forecast Foresee(const Histories& histories, const RunTicket& ticket, const ForkSpec& fork,
+  schedule::Forecast Foresee(const std::function<JobHistory()>& load, const ForkSpec& fork,
                              std::span<const ChildHint> hints);
   // Nothing, if there is no news.
   std::optional<HistoryFile> Finish(const RunTicket& ticket, const schedule::Efforts& efforts);

@@ -47,11 +47,11 @@ TEST(Histories, AreEachUsersOwnAndForgottenIfDamaged) {
   const RunTicket ticket{.user = "ann", .name = "soc"};
   HistoryFile file = Histories::FileOf(ticket, TwoTests());
   histories.Save(file);
-  EXPECT_EQ(histories.Load(ticket).children, TwoTests().children);
-  EXPECT_TRUE(histories.Load({.user = "bob", .name = "soc"}).children.empty());
+  EXPECT_EQ(Histories::Parse(histories.Read(file.job).value().contents).value().children, TwoTests().children);
+  EXPECT_FALSE(histories.Read(Histories::JobOf({.user = "bob", .name = "soc"})));
   file.contents[3] ^= 1;
   histories.Save(file);
-  EXPECT_TRUE(histories.Load(ticket).children.empty());
+  EXPECT_FALSE(histories.Read(file.job));
 }
 
 }  // namespace

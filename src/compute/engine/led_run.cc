@@ -342,7 +342,7 @@ class Led final : public LedRun {
     const auto [ticket, efforts] = driver_.Tell(
         [&](Scheduler& scheduler) { return std::pair(scheduler.ticket(run_), scheduler.efforts(run_, epoch_)); });
     if (const auto file = ticket ? leadership_->history().Finish(*ticket, efforts) : std::nullopt) {
-      driver_.SaveHistory(run_, *file);
+      driver_.SaveHistory(*ticket, *file);
     }
     driver_.Tell([&](Scheduler& scheduler) {
       if (std::optional<Activity> last = scheduler.Observe(run_, epoch_)) {

@@ -11,6 +11,7 @@
 #include "compute/engine/last_commits.h"
 #include "compute/engine/recent_reads.h"
 #include "compute/engine/saved_tasks.h"
+#include "compute/engine/spill_relief.h"
 #include "compute/schedule/ticket.h"
 #include "execute/task/runner.h"
 
@@ -21,6 +22,7 @@ namespace tine::engine {
 struct Site {
   RunId run{};
   std::unique_ptr<RunCache> cache;
+  SpillRelief spill_relief{*cache};
   std::stop_source ended;
   Companions companions;
   Arrivals<Result<>> blobs;

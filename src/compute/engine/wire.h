@@ -17,8 +17,10 @@ struct Mail {
   RunId run{};
   std::vector<schedule::Message> messages;
   std::optional<HistoryFile> history;  // From its lead, as it ends.
+  std::optional<Hash> history_wanted;  // From its lead, as it begins. See HistoryExchange.
+  std::optional<AgedHistory> history_found;
   TINE_FIELDS(run, messages)
-  TINE_ADDED_FIELDS(history)
+  TINE_ADDED_FIELDS(history, history_wanted, history_found)
 };
 
 // The receiver finds out which blobs they are by hashing them. They are views: of the cache, or of the message.

@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWorkingPulse = 500ms;
 constexpr Duration kIdlePulse = 3s;
+constexpr Duration kLongestIdlePulse = 40s;  // Its connection stays open.
 constexpr Duration kShortestPulse = 20ms;
 constexpr Duration kLeaderlessLife = 120s;
 constexpr Duration kLongestRollCall = 50ms;
@@ -32,7 +33,7 @@ void Crew::OnNewEpoch() {
 
 void Crew::Enlist() {
   if (std::exchange(enlisted_, true)) return;
-  heard_ = link_.now();
+  heard_ = worked_ = link_.now();
   SendPulse();
 }
 
@@ -105,9 +106,12 @@ void Crew::Tick(bool working) {
   EndIfAllHeard();
   if (!enlisted_) return;
   DoubtSilentLead();
-  if (working) told_idle_ = false;
+  if (working) told_idle_ = false, worked_ = link_.now();
+  const Duration idle_pulse =
+      std::clamp((link_.now() - worked_) / 2, kIdlePulse, link_.unanswered_since() ? kIdlePulse : kLongestIdlePulse);
   const bool news = (link_.abort() && !told_abort_) || (!working && !told_idle_);
-  const Duration period = news ? kShortestPulse : working || link_.abort() ? kWorkingPulse : kIdlePulse;
+  const bool is_pressing = working || link_.abort();
+  const Duration period = news ? kShortestPulse : is_pressing ? kWorkingPulse : idle_pulse;
   if (link_.now() - pulsed_ < period) return;
   told_abort_ = link_.abort().has_value();
   told_idle_ = !working;

@@ -61,6 +61,7 @@ class Crew {
   std::optional<std::uint32_t> stalls_;
   Time pulsed_{};
   Time heard_{};
+  Time worked_{};
   Time next_doubt_{};
   bool told_abort_ = false;
   bool told_idle_ = false;

@@ -362,12 +362,14 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
       Requeue(task);
       return false;
     }
-    const std::optional<Error> last = RetryOrGiveUp(task, *error, remake);
-    if (last && remake) link_.Abort(last->message, last->code);
-    if (last && due && last->code == ErrorCode::kTaskTooLarge && task.depth() == 1) {
-      given_up_.insert_or_assign(task, *last);
-      return false;
+    std::optional<Error> last;
+    if (error->code == ErrorCode::kTaskTooLarge && error->kind == ErrorKind::kUnavailable) {
+      last = given_up_.OnDiskFilled(task, from, *error);
+      if (!last && from != link_.self()) NoteUnfit(from, ErrorCode::kCannotSpill, {});
     }
+    if (!last) last = RetryOrGiveUp(task, *error, remake);
+    if (last && remake) link_.Abort(last->message, last->code);
+    if (last && due && given_up_.Hold(task, *last)) return false;
     if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
     return last && due;
   }
@@ -426,17 +428,17 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
 
 // The join ends the job, so it waits for as long as any other test can still run.
 void Forks::ReleaseGivenUp() {
-  std::erase_if(given_up_, [&](const auto& entry) {
+  std::map<TaskId, Error>& held = given_up_.held();
+  std::erase_if(held, [&](const auto& entry) {
     const TaskId& task = entry.first;
     const Fork* fork = Find(task);
     return fork == nullptr || !icl::contains(fork->unfinished, fork->IndexOf(task)) ||
            icl::contains(fork->pending, fork->IndexOf(task)) || loans_.contains(task);
   });
-  if (given_up_.empty()) return;
-  const Fork& fork = *Find(given_up_.begin()->first);
-  if (icl::length(fork.unfinished) > given_up_.size() && ready_bytes_ <= link_.options().result_bytes) return;
-  for (const auto& [task, error] : std::exchange(given_up_, {}))
-    MakeReady(*Find(task), Find(task)->IndexOf(task), error);
+  if (held.empty()) return;
+  const Fork& fork = *Find(held.begin()->first);
+  if (icl::length(fork.unfinished) > held.size() && ready_bytes_ <= link_.options().result_bytes) return;
+  for (const auto& [task, error] : std::exchange(held, {})) MakeReady(*Find(task), Find(task)->IndexOf(task), error);
 }
 
 void Forks::ShowLoans(TimelineBuilder& timeline) const {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "compute/schedule/given_up_tests.h"
 #include "compute/schedule/lineage.h"
 #include "compute/schedule/longest_first.h"
 #include "compute/schedule/pace.h"
@@ -250,7 +251,7 @@ class Forks {
   Indexes abandoned_by_root_;
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;
-  std::map<TaskId, Error> given_up_;  // Tests that are too large. They are unfinished, but neither pending nor lent.
+  GivenUpTests given_up_{link_};
   std::map<NodeId, Unfit> unfit_;
   std::map<NodeId, LastPull> pulls_;
   std::multimap<Time, TaskId> retries_;

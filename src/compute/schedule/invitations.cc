@@ -13,6 +13,9 @@ constexpr Duration kLapse = 2 * kRenewal + 1s;
 // The invited may all be busy with other jobs, so their number doubles this often, a few times.
 constexpr Duration kWidening = 300ms;
 constexpr std::int64_t kMostWidenings = 3;
+constexpr Duration kBeforePosting = 1500ms;
+static_assert(kWidening * kMostWidenings < kBeforePosting && kBeforePosting < kRenewal);
+constexpr Duration kPatienceWithAccountant = 5s;
 constexpr Duration kBetweenOutlooks = 250ms;
 constexpr Duration kSlotReservation = 30ms;
 
@@ -24,13 +27,19 @@ constexpr std::int64_t kWorkPerWarmUp = 10;
 constexpr std::chrono::seconds kDeclining{10};
 // A list that has a backlog for this long is not the small one that its first tests suggested.
 constexpr Duration kLongestSmallList = 5s;
+constexpr Duration kBetweenEndsOfQuickList = 2ms;  // Unless its tests end as often as this.
+constexpr Duration kLeadsTimePerTest = 100us;      // More slots than keep the lead busy gain nothing.
 
 }  // namespace
 
 void Recruiter::Tick(std::uint64_t backlog, Duration work) {
-  if (backlog == 0) return backlog_since_.reset();
+  Node& node = link_.node();
+  if (backlog == 0) {
+    if (!node.postings.empty()) node.postings.erase(link_.run());
+    return backlog_since_.reset();
+  }
   const Time now = link_.now();
-  if (!backlog_since_) backlog_since_ = now;
+  if (!backlog_since_) backlog_since_ = now, done_before_backlog_ = link_.progress().done;
   const Duration fetch_time = kFetchTimePerByte * static_cast<std::int64_t>(footprint_bytes_);
   const Duration warm_up = kSandboxWarmUp + fetch_time;
   const bool was_urgent = std::exchange(urgent_, work >= warm_up * kWorkPerWarmUp * std::int64_t{kFirstInvitations});
@@ -45,21 +54,38 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   // Even an idle node is little help unless it will work for longer than it fetches.
   const Duration time_alone = work > 0s ? work / link_.options().slots : now - *backlog_since_;
   const std::uint64_t helpful = fetch_time > kSandboxWarmUp ? time_alone / fetch_time : UINT64_MAX;
-  std::uint64_t wanted = std::min({working + unanswered, helpful, link_.peers().live().size()});
-  if (link_.ticket()->job.tests && now - *backlog_since_ < kLongestSmallList) {
-    wanted = std::min(wanted, CountPaidFor(warm_up));
+  const std::uint64_t most = std::min<std::uint64_t>(working + unanswered, link_.peers().live().size());
+  const std::uint64_t wanted = std::min({most, helpful, CountPaidFor(warm_up)});
+  // The queue offers it to any node, so it is only for a run that has a use for all that it would invite.
+  const RunTicket& ticket = *link_.ticket();
+  if (ticket.level >= kLevelOfCommands && ticket.lead == link_.self() && most > 0 && wanted == most &&
+      now - *backlog_since_ >= kBeforePosting) {
+    const auto nodes = static_cast<std::uint32_t>(std::min<std::uint64_t>(backlog, UINT32_MAX));
+    node.postings[link_.run()] = {ticket.run, ticket.epoch, link_.ticket(), urgent_, outlook_, nodes};
+  } else {
+    node.postings.erase(link_.run());
   }
-  if (wanted > invited_.size()) InviteMore(wanted - invited_.size());
+  if (!IsPosted() && wanted > invited_.size()) InviteMore(wanted - invited_.size());
+}
+
+bool Recruiter::IsPosted() const {
+  const Node& node = link_.node();
+  return node.postings.contains(link_.run()) && node.posted.contains(link_.run()) &&
+         node.now - node.posted_at < kPatienceWithAccountant;
 }
 
 // Each node that runs tests also saves packs on three others. It goes by the processor time of those that have run
 // here: on a crowded host their durations grow with each node that joins.
 std::uint64_t Recruiter::CountPaidFor(Duration warm_up) const {
   const Progress& own = link_.progress();
+  const Duration age = link_.now() - *backlog_since_;
+  const bool is_quick = std::cmp_greater(own.done, done_before_backlog_ + (age / kBetweenEndsOfQuickList));
+  if (!link_.ticket()->job.tests || (age >= kLongestSmallList && !is_quick)) return UINT64_MAX;
   const std::uint64_t slots = link_.options().slots;
   if (own.attempts <= 2 * slots + kFirstInvitations) return UINT64_MAX;  // Too few have ended.
-  const double share = std::chrono::duration<double>(own.task_cpu) / (warm_up * kWorkPerWarmUp) / own.attempts;
-  const auto paid = static_cast<std::uint64_t>(share * own.forked / slots);
+  const auto each = std::chrono::duration<double>(own.task_cpu) / own.attempts;
+  const auto paid = static_cast<std::uint64_t>(
+      std::min(each * own.forked / (warm_up * kWorkPerWarmUp), each / kLeadsTimePerTest) / slots);
   const std::uint64_t busy = std::ranges::count_if(invited_, [&](const auto& entry) {
     return !entry.second.accepted && link_.now() - entry.second.renewed > kWidening;
   });
@@ -76,6 +102,7 @@ void Recruiter::SetOutlook(const Outlook& outlook) {
   }
   outlook_ = outlook;
   outlook_changed_ = link_.now();
+  if (IsPosted()) return;
   for (const auto& [node, invitation] : invited_) link_.Tell(node, Invite{*link_.ticket(), urgent_, outlook_});
 }
 

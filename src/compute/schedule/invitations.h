@@ -1,5 +1,6 @@
 // How work finds idle slots with no master. An owner with a backlog invites a number of nodes in proportion to it; an
-// invited node pulls whenever it has a slot to spare, until it is told that there is nothing left.
+// invited node pulls whenever it has a slot to spare, until it is told that there is nothing left. A lead whose
+// backlog outlasts its first invitations posts it in the JobQueue instead of repeating them.
 #pragma once
 
 #include <map>
@@ -38,10 +39,13 @@ class Recruiter {
   // How many nodes a list's work makes it worth while to invite.
   std::uint64_t CountPaidFor(Duration warm_up) const;
   void InviteMore(std::size_t count);
+  // Whether the accountant is known to offer the run to others.
+  bool IsPosted() const;
 
   Link& link_;
   std::map<NodeId, Invitation> invited_;
   std::optional<Time> backlog_since_;
+  std::uint64_t done_before_backlog_ = 0;
   std::uint64_t footprint_bytes_ = 0;
   bool urgent_ = false;
   bool tied_ = false;

@@ -63,7 +63,11 @@ struct Node {
   Time draining_since{};
   Time task_changed{};  // When one last started, waited or ended here, or a result came.
   std::uint64_t next_serial = 1;
-  std::set<RunId> awake;  // Most runs on a busy node only wait for a slot. These others need every tick.
+  std::set<RunId> awake;              // Most runs on a busy node only wait for a slot. These others need every tick.
+  std::optional<Time> idle_since;     // While it has a slot that no run can use.
+  std::map<RunId, Posting> postings;  // Its own, for the JobQueue.
+  std::set<RunId> posted;             // Those that the accountant had, when it last said.
+  Time posted_at{};
   std::vector<Effect> effects;
   std::deque<Message> loopback;  // Messages to itself, handled before the current event returns.
 };

@@ -367,6 +367,11 @@ struct Load {
   TINE_FIELDS(work, slots, most_bytes)
   TINE_ADDED_FIELDS(remainder)
   bool operator==(const Load&) const = default;
+
+  // For how long the work will keep the slots busy.
+  Duration horizon() const { return work / std::max(slots, 1U); }
+  // Whether that task may end after all the work, unless it starts now.
+  bool IsPressing(const Effort& task) const;
 };
 
 // The slots that one user's tasks are in.
@@ -389,14 +394,42 @@ struct Transfer {
   bool operator==(const Transfer&) const = default;
 };
 
+// A run whose lead has children waiting for slots. See JobQueue.
+struct Posting {
+  RunId run{};
+  Epoch epoch{};
+  std::shared_ptr<const RunTicket> ticket;  // Null if the receiver has said that it has it.
+  bool urgent = false;                      // As in Invite.
+  Outlook outlook;
+  std::uint32_t backlog = 0;  // How many more nodes could be kept busy.
+  TINE_FIELDS(run, epoch, ticket, urgent, outlook, backlog)
+  bool Valid() const {
+    return (!ticket || (ticket->run == run && ticket->epoch == epoch)) && outlook.work >= Duration();
+  }
+};
+
+struct QueueRequest {
+  std::vector<Posting> postings;
+  std::vector<std::pair<RunId, Epoch>> known;  // The sender has their tickets.
+  std::uint64_t draw = 0;                      // With another, it is offered other runs.
+  TINE_FIELDS(postings, known, draw)
+};
+
+struct QueueReply {
+  std::vector<RunId> posted;
+  std::vector<Posting> offers;  // Each stands for an Invite from its lead.
+  TINE_FIELDS(posted, offers)
+};
+
 // See Shares.
 struct Spent {
   SlotTimes times;
   Load load;
   Holdings held;
   std::optional<Transfer> wish;
+  std::optional<QueueRequest> queue;
   TINE_FIELDS(times)
-  TINE_ADDED_FIELDS(load, held, wish)
+  TINE_ADDED_FIELDS(load, held, wish, queue)
 };
 
 struct Totals {
@@ -404,8 +437,9 @@ struct Totals {
   Load load;
   Holdings held;
   std::optional<Transfer> grant;
+  std::optional<QueueReply> queue;
   TINE_FIELDS(times)
-  TINE_ADDED_FIELDS(load, held, grant)
+  TINE_ADDED_FIELDS(load, held, grant, queue)
 };
 
 struct Message {

@@ -41,6 +41,7 @@ void Scheduler::Tick() {
   }
   for (const NodeId suspect : node_.peers.TakeDueProbes()) node_.Tell(suspect, Probe{});
   shares_.Tick();
+  TakeUpOffers();
   slots_.Tick();
 }
 
@@ -74,6 +75,7 @@ void Scheduler::OnMessage(NodeId from, const Message& message) {
       [&]<class Body>(const Body& body) {
         if constexpr (requires { shares_.On(from, body); }) {
           shares_.On(from, body);
+          TakeUpOffers();
         } else if constexpr (std::is_same_v<Body, Probe>) {
           node_.Tell(from, Alive{});
         } else if constexpr (!std::is_same_v<Body, Alive>) {
@@ -107,6 +109,15 @@ void Scheduler::OnRunMessage(NodeId from, const Message& message) {
   if (run == nullptr) return OnUnknownRun(from, message);
   if (has_checkpoints) run->Enlist();
   run->OnMessage(from, message);
+}
+
+void Scheduler::TakeUpOffers() {
+  for (const Posting& offer : shares_.TakeOffers()) {
+    const Run* known = Find(offer.run);
+    const NodeId lead = offer.ticket->lead;
+    if (lead == node_.options.self || (known != nullptr && known->ticket().epoch > offer.epoch)) continue;
+    OnRunMessage(lead, {offer.run, offer.epoch, Invite{*offer.ticket, offer.urgent, offer.outlook}});
+  }
 }
 
 Result<> Scheduler::Lead(const RunTicket& ticket) {
@@ -461,6 +472,7 @@ void Scheduler::Forget(RunId run, bool is_over) {
   slots_.Remove(*Find(run));
   runs_.erase(run);
   node_.awake.erase(run);
+  node_.postings.erase(run);
   node_.effects.push_back(ForgetRun{run, is_over});
 }
 

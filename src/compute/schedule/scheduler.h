@@ -149,6 +149,7 @@ class Scheduler {
   Run* FindLed(RunId run, Epoch epoch) const;
   Run& Admit(const RunTicket& ticket);
   void OnRunMessage(NodeId from, const Message& message);
+  void TakeUpOffers();
   void OnUnknownRun(NodeId from, const Message& message);
   void Forget(RunId run, bool is_over);
   void Bury(RunId run, Epoch epoch);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "compute/schedule/holdings.h"
+#include "compute/schedule/pace.h"
 
 namespace tine::schedule {
 namespace {
@@ -39,6 +40,11 @@ void Add(SlotTimes& sums, const SlotTimes& more) {
 }
 
 }  // namespace
+
+bool Load::IsPressing(const Effort& task) const {
+  constexpr int kSlack = 3;  // A test may take twice as long as it did last time, and lose some more to faults.
+  return task.time >= Pace::kLong && task.time >= horizon() / kSlack;
+}
 
 void Shares::Charge(const std::string& user, Duration used) {
   if (used == 0s) return;
@@ -89,9 +95,11 @@ void Shares::On(NodeId from, const Spent& spent) {
   Fade();
   Add(totals_, spent.times);
   loads_[from] = {node_.now, spent.load, spent.held};
+  std::optional<QueueReply> queue;
+  if (spent.queue) queue = queue_.Serve(from, *spent.queue, spent.held);
   AddUpLoads();
   const std::optional<Transfer> grant = Grant(spent.wish, loads_[from].held);
-  node_.Tell(from, Totals{totals_, node_.cluster, held_, grant});
+  node_.Tell(from, Totals{totals_, node_.cluster, held_, grant, std::move(queue)});
 }
 
 void Shares::On(NodeId /*from*/, const Totals& totals) {
@@ -100,21 +108,26 @@ void Shares::On(NodeId /*from*/, const Totals& totals) {
   node_.cluster = totals.load;
   held_ = totals.held;
   if (totals.grant) grant_ = totals.grant;
+  if (totals.queue) queue_client_.OnReply(*totals.queue);
+}
+
+Duration Shares::TellingPeriod() const {
+  return std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(node_.peers.live()));
 }
 
 void Shares::Tick() {
   Fade();
-  const std::vector<NodeId>& live = node_.peers.live();
-  const Duration period = std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(live));
   const std::span<const NodeId> standing = node_.peers.standing();
   const bool is_accountant =
       standing.empty() || (standing.back() < node_.options.self && !IsTransient(node_.options.self));
   if (is_accountant) AddUpLoads();
-  if ((untold_.empty() && work_ == 0s && remainder_.work == 0s) || node_.now - untold_since_ < period) return;
+  const bool is_idle = untold_.empty() && work_ == 0s && remainder_.work == 0s && !queue_client_.has_postings();
+  if ((is_idle || node_.now - untold_since_ < TellingPeriod()) && !queue_client_.HasNews()) return;
   if (is_accountant) {
     grant_ = Grant(wish_, own_held_);
+    queue_client_.OnReply(queue_.Serve(node_.options.self, queue_client_.MakeRequest(), own_held_));
   } else {
-    node_.Tell(standing.back(), Spent{untold_, OwnLoad(), own_held_, wish_});
+    node_.Tell(standing.back(), Spent{untold_, OwnLoad(), own_held_, wish_, queue_client_.MakeRequest()});
   }
   untold_.clear();
   untold_since_ = node_.now;
@@ -133,6 +146,14 @@ void Shares::AddUpLoads() {
     sum = {std::min(sum.work + std::clamp<Duration>(load.work, 0s, kMost), kMost), sum.slots + load.slots,
            std::max(sum.most_bytes, load.most_bytes), sum.remainder};
     sum.remainder.Add(load.remainder);
+  }
+  queue_.Rank(totals_);
+  for (const NodeId idle : queue_.ChooseIdleNodes(TellingPeriod() + 1s)) {
+    if (idle == node_.options.self) {
+      queue_client_.OnReply(queue_.ServeUnasked(idle));
+    } else {
+      node_.Tell(idle, Totals{totals_, node_.cluster, held_, std::nullopt, queue_.ServeUnasked(idle)});
+    }
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "compute/schedule/link.h"
+#include "compute/schedule/job_queue.h"
 
 namespace tine::schedule {
 
@@ -30,12 +30,15 @@ class Shares {
     remainder_ = remainder;
   }
   // For how long that will keep the cluster busy.
-  Duration Horizon() const { return node_.cluster.work / std::max(node_.cluster.slots, 1U); }
+  Duration Horizon() const { return node_.cluster.horizon(); }
 
   // And who holds the slots. A node that wishes to move some between users asks it, or all would do so at once.
   void SetHeld(Holdings own, std::optional<Transfer> wish);
   const Holdings& held() const { return held_; }
   std::optional<Transfer> TakeGrant() { return std::exchange(grant_, std::nullopt); }
+
+  // And the runs that wait for slots.
+  std::vector<Posting> TakeOffers() { return queue_client_.TakeOffers(); }
 
   void On(NodeId from, const Spent& spent);
   void On(NodeId from, const Totals& totals);
@@ -53,6 +56,7 @@ class Shares {
   Load OwnLoad() const {
     return {work_, node_.options.slots, node_.draining ? 0 : node_.options.task_bytes, remainder_};
   }
+  Duration TellingPeriod() const;
   void AddUpLoads();
   // Books it at once, for the cluster and for the node that asked.
   std::optional<Transfer> Grant(const std::optional<Transfer>& wish, Holdings& askers);
@@ -67,6 +71,8 @@ class Shares {
   std::optional<Transfer> wish_;
   std::optional<Transfer> grant_;
   std::map<NodeId, Told> loads_;  // On the accountant.
+  JobQueue queue_{node_};         // Likewise.
+  QueueClient queue_client_{node_};
   Time added_up_{};
   Time faded_{};
   Time untold_since_{};

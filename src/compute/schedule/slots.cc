@@ -21,8 +21,6 @@ constexpr Duration kShortestBoost = 1s;
 constexpr Duration kStallOfLongTask = 60s;
 constexpr Duration kNextToNoUse = 2s;
 
-// A test may take twice as long as it did last time, and lose some more to faults.
-constexpr int kSlack = 3;
 constexpr Duration kBetweenSumsOfWork = 100ms;
 
 }  // namespace
@@ -53,7 +51,7 @@ auto Slots::StandingOf(const Contender& contender) const {
   // Past usage counts too, or a run of endless small rounds would always look small.
   const Outlook outlook = tasks.outlook();
   const Duration size = std::max(tasks.forks().BacklogTime(), outlook.work) + contender.usage / 4;
-  Duration pressing = IsPressing(outlook.next) ? outlook.next.time : 0s;
+  Duration pressing = node_.cluster.IsPressing(outlook.next) ? outlook.next.time : 0s;
   // Until its root has run, nobody knows how long its children are.
   if (shares_.Horizon() > 0s && tasks.forks().IsPending(TaskId::Root())) pressing = Duration::max();
   return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently() && pressing == 0s,
@@ -110,16 +108,13 @@ void Slots::Fill() {
       break;
     }
     last_free_slot_ = node_.now;
+    if (best == nullptr && !node_.idle_since) node_.idle_since = node_.now;
     if (best == nullptr || !best->run.tasks().UseSlot(CountFreeSlots())) break;
   }
+  if (node_.busy_slots >= node_.options.slots) node_.idle_since.reset();
   for (const Contender* contender : boosted_) {
     if (MayStartExtra(*contender)) contender->run.tasks().StartExtra();
   }
-}
-
-// Whether it may end after all other work, unless it starts now.
-bool Slots::IsPressing(const Effort& next) const {
-  return next.time >= Pace::kLong && next.time >= shares_.Horizon() / kSlack;
 }
 
 // A long task beside the slots only slows those in them, and a large one overfills the node. So it waits for a slot,

@@ -46,7 +46,6 @@ class Slots {
   auto StandingOf(const Contender& contender) const;
   Contender* MostDeserving(const std::function<bool(const Contender&)>& eligible);
   Contender* Choose();
-  bool IsPressing(const Effort& next) const;
   bool MayStartExtra(const Contender& contender) const;
   void TellWork();
   void Charge();

@@ -229,6 +229,7 @@ struct RunCache::State {
     Entry* entry = shelf->Find(hash);
     if (entry == nullptr || entry->worth() > most) return;
     entry->makings = 0;
+    entry->maker = 0;
     entry->is_remade = false;
     order.PutFirst(*entry);
     if (entry->body) retired.Push({&hash, 1});
@@ -238,6 +239,13 @@ struct RunCache::State {
     if (!entry->body) shelf->Erase(hash);
     lock.unlock();
     shelf->spill->Remove(offset, size);
+  }
+
+  void VisitEntries(const auto& visit) const {
+    for (std::size_t shard = 0; shard < cache::kShards; ++shard) {
+      const auto lock = order.Lock(shard);
+      for (const auto& [hash, entry] : shelf->entries[shard]) visit(entry);
+    }
   }
 
   void TrimPast() {
@@ -314,7 +322,9 @@ RunCache::~RunCache() {
 
 Result<Hash> RunCache::Put(ByteView bytes, Position position) {
   // The blame falls on the run that adds blobs, not on the one whose turn it is to evict.
-  TRY(state_->MakeRoomOnDisk());
+  for (Result<> room; !(room = state_->MakeRoomOnDisk());) {
+    if (!relieve_ || !relieve_(room.error())) return std::unexpected(room.error());
+  }
   return state_->Put(bytes, /*made=*/true, position);
 }
 
@@ -423,6 +433,32 @@ std::uint32_t RunCache::spill_faults() const { return state_->shelf->spill->faul
 bool RunCache::IsCramped() const { return state_->shelf->spill->IsCramped(); }
 
 std::uint64_t RunCache::fresh_bytes() const { return state_->shelf->arena->fresh_bytes(); }
+
+Result<> RunCache::CheckRoomOnDisk() const { return state_->shelf->spill->CheckRoom(); }
+
+void RunCache::NoteMaker(const Hash& hash, Maker maker) {
+  const auto lock = state_->order.Lock(hash);
+  Entry* entry = state_->shelf->Find(hash);
+  if (entry == nullptr || Maker{entry->maker} == maker) return;
+  const bool is_first = Maker{entry->maker} == Maker::kNobody && entry->makings == 1;
+  entry->maker = std::to_underlying(is_first ? maker : Maker::kSeveral);
+}
+
+std::map<RunCache::Maker, std::uint64_t> RunCache::SpilledBytesByMaker() const {
+  std::map<Maker, std::uint64_t> bytes;
+  state_->VisitEntries([&](const Entry& entry) {
+    if (entry.is_spilled()) bytes[Maker{entry.maker}] += entry.size;
+  });
+  return bytes;
+}
+
+void RunCache::RetireAllOf(Maker maker) {
+  std::vector<Hash> hashes;
+  state_->VisitEntries([&](const Entry& entry) {
+    if (Maker{entry.maker} == maker) hashes.push_back(*entry.hash);
+  });
+  for (const Hash& hash : hashes) state_->Retire(hash, Worth::kMadeAgain);
+}
 
 bool RunCache::ChargeForStrays() { return state_->shelf->arena->ChargeForStrays(); }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -94,6 +95,18 @@ class RunCache : public BlobSink {
 
   // Whether its spill file takes more than a third of what that disk has left.
   bool IsCramped() const;
+  // See SpillFile::CheckRoom.
+  Result<> CheckRoomOnDisk() const;
+
+  // Stands for tasks whose blobs can be freed together. A blob that others have also Put is nobody's.
+  enum class Maker : std::uint32_t { kNobody, kSeveral };
+  static Maker MakerOf(std::uint32_t number) { return Maker{(number % (1U << 21)) + 2}; }
+  void NoteMaker(const Hash& hash, Maker maker);  // After each Put.
+  // Both look at every blob.
+  std::map<Maker, std::uint64_t> SpilledBytesByMaker() const;
+  void RetireAllOf(Maker maker);
+  // It is called before a Put fails for want of disk, and says whether to try again. Set it before the first Put.
+  void set_relieve(std::function<bool(const Error&)> relieve) { relieve_ = std::move(relieve); }
 
   // Contains and Find also look there. It may be null. Set it before all else; it must outlive this.
   void set_spool(Spool* spool) { spool_ = spool; }
@@ -114,6 +127,7 @@ class RunCache : public BlobSink {
   explicit RunCache(std::unique_ptr<State> state);
   std::array<std::mutex, 256> derivations_;
   Spool* spool_ = nullptr;
+  std::function<bool(const Error&)> relieve_;
   std::unique_ptr<State> state_;
 };
 

@@ -35,9 +35,10 @@ struct Entry : boost::intrusive::list_base_hook<> {
   std::uint64_t spill_offset = kNotSpilled;
   std::int64_t last_used = 0;
   std::uint32_t size = 0;
-  std::uint8_t makings = 0;  // It sticks at its most.
-  bool is_remade = false;
-  bool is_passing = false;  // Which queue it is in.
+  std::uint32_t makings : 8 = 0;  // It sticks at its most.
+  bool is_remade : 1 = false;
+  bool is_passing : 1 = false;   // Which queue it is in.
+  std::uint32_t maker : 22 = 0;  // A RunCache::Maker.
 
   bool is_spilled() const { return spill_offset != kNotSpilled; }
   Worth worth() const {

@@ -5,17 +5,6 @@
 namespace tine {
 namespace {
 
-Result<> ReadTextOfTest(const RunRecord& record, BlobSource& source, const TestList& list, std::uint32_t number,
-                        const TextVisitor& visit) {
-  const TaskId task = TaskId::Root().Child(number);
-  for (const abi::Stream stream : {abi::Stream::kStdout, abi::Stream::kStderr}) {
-    const auto log = record.files.find(list.tests[number].name + "/" + LogOf(stream));
-    if (log == record.files.end()) continue;
-    TRY(FileReader(source, log->second).ForEachChunk([&](ByteView text) { return visit(task, stream, text); }));
-  }
-  return {};
-}
-
 // A child that had ended is unfinished all the same, if an abort could not keep all of it.
 Result<> CheckIsWhole(const TaskId& task, const RunRecord& record, BlobSource& source) {
   if (task.is_root()) return {};
@@ -45,6 +34,26 @@ Result<bool> HasTextOf(const TaskId& task, const RunRecord& record, BlobSource& 
   return HasStepOf(task, record, blobs);
 }
 
+Result<std::optional<TestInList>> FindTestInList(const JobSpec& job, BlobSource& source, const std::string& word) {
+  const std::optional<TaskId> id = TaskId::Parse(word);
+  if (!job.tests || (id && id->depth() != 1)) return std::nullopt;
+  const Bytes bytes = TRY(FileReader(source, *job.tests).ReadAll());
+  const std::vector<ListedTest> tests = TRY(Decode<TestList>(bytes, "list of tests")).tests;
+  const std::size_t number = id ? id->number() : std::ranges::find(tests, word, &ListedTest::name) - tests.begin();
+  if (number >= tests.size()) return std::nullopt;
+  return TestInList{static_cast<std::uint32_t>(number), tests[number].name};
+}
+
+Result<> ReadTextOfTest(const RunRecord& record, BlobSource& source, const TestInList& test, const TextVisitor& visit) {
+  const TaskId task = TaskId::Root().Child(test.number);
+  for (const abi::Stream stream : {abi::Stream::kStdout, abi::Stream::kStderr}) {
+    const auto log = record.files.find(test.name + "/" + LogOf(stream));
+    if (log == record.files.end()) continue;
+    TRY(FileReader(source, log->second).ForEachChunk([&](ByteView text) { return visit(task, stream, text); }));
+  }
+  return {};
+}
+
 Result<> ReadTextOfTask(const Manifest& manifest, BlobSource& source, const TaskId& task, const TextVisitor& visit) {
   const RunRecord& record = manifest.record;
   TRY(ReadText(record, source, visit, {}, task));
@@ -55,7 +64,8 @@ Result<> ReadTextOfTask(const Manifest& manifest, BlobSource& source, const Task
   }
   const TestList list = TRY(ReadTestList(manifest.spec.job, source));
   for (std::uint32_t number = 0; number < list.tests.size(); ++number) {
-    if (task.is_root() || task.number() == number) TRY(ReadTextOfTest(record, source, list, number, visit));
+    if (task.is_root() || task.number() == number)
+      TRY(ReadTextOfTest(record, source, {number, list.tests[number].name}, visit));
   }
   return CheckIsWhole(task, record, source);
 }

@@ -11,9 +11,9 @@
 #include "tools/cli/open_service.h"
 #include "tools/report/diagnosis_text.h"
 #include "tools/report/json.h"
-#include "tools/report/live_tests.h"
 #include "tools/report/morning.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/run_digest.h"
 #include "tools/report/test_text.h"
 
 namespace tine {
@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 using abi::Stream::kStdout;
 
 constexpr std::size_t kExamplesInGroup = 3;
+constexpr unsigned kMostUnavailable = 3;  // Each may have taken many seconds.
 
 struct Flags {
   std::string cluster;
@@ -124,46 +125,45 @@ std::string Describe(const TestGroup& group, const Flags& flags, const Console& 
   return text + DescribeWhy(DiagnosisFor(group));
 }
 
-// All the tests of a run that is going on, and those that did not pass of one that has ended.
-Result<RunTests> ReadTests(RunService& service, const RunSummary& run, std::string& warning) {
-  if (run.status != RunStatus::kRunning) return ReadUnpassedTests(service, run);
-  const LiveRun live = TRY(ReadLiveRun(service, run.id));
-  if (live.may_have_gone_back()) warning = WarnOfNewLead(run.id);
-  if (RunSummary now = live.manifest.Summary(); !now.has_named_tests()) {
-    now.gist.failed_tasks = TRY(CountFailedTasks(service, live));
-    return RunTests{now};
-  }
-  RunTests current = TRY(ReadCurrentTests(service, live));
-  CompareWithLastRun(service, live, current);
-  return current;
-}
-
 // Whether a run has been removed since it was listed, as a replay is when it ends. One that is lost is still listed.
 bool HasGone(RunService& service, RunId run, std::optional<Result<std::vector<RunSummary>>>& listed_again) {
   if (!listed_again) listed_again = service.List();
   return *listed_again && std::ranges::count(**listed_again, run, &RunSummary::id) == 0;
 }
 
-Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, const Baseline& baseline,
-                      const Flags& flags, Console& console) {
-  constexpr unsigned kMostUnavailable = 3;  // Each may have taken many seconds.
-  std::vector<std::optional<Result<RunTests>>> read(runs.size());
-  std::vector<std::string> warnings(runs.size());
-  std::atomic<unsigned> unavailable = 0;
-  ForEachWithService(service, flags.cluster, runs.size(), 32, [&](RunService& own, std::size_t i) {
-    const bool needs_reading = runs[i].status == RunStatus::kRunning || MayHaveUnpassedTests(runs[i]);
-    if (needs_reading && unavailable >= kMostUnavailable) return;
-    const Result<RunTests>& one = read[i].emplace(ReadTests(own, runs[i], warnings[i]));
+// Nothing for those that were not tried.
+std::vector<std::optional<Result<RunDigest>>> ReadDigests(RunService& service, std::span<const RunSummary> runs,
+                                                          const Flags& flags, std::atomic<unsigned>& unavailable) {
+  std::map<RunId, RunDigest> digests = FetchDigests(service, runs);
+  std::vector<std::optional<Result<RunDigest>>> read(runs.size());
+  std::vector<std::size_t> others;
+  for (std::size_t i = 0; i < runs.size(); ++i) {
+    if (auto digest = digests.extract(runs[i].id)) {
+      read[i] = std::move(digest.mapped());
+    } else if (NeedsDigest(runs[i])) {
+      others.push_back(i);
+    } else {
+      read[i] = RunDigest{.tests = {runs[i]}};
+    }
+  }
+  ForEachWithService(service, flags.cluster, others.size(), 32, [&](RunService& own, std::size_t place) {
+    if (unavailable >= kMostUnavailable) return;
+    const Result<RunDigest>& one = read[others[place]].emplace(ReadDigest(own, runs[others[place]]));
     if (!one && one.error().kind == ErrorKind::kUnavailable) ++unavailable;
   });
-  std::erase(warnings, "");
-  for (const std::string& warning : warnings) console.Say(warning);
+  return read;
+}
+
+Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, const Baseline& baseline,
+                      const Flags& flags, Console& console) {
+  std::atomic<unsigned> unavailable = 0;
   Findings found;
   std::optional<Result<std::vector<RunSummary>>> listed_again;
-  for (std::size_t i = 0; std::optional<Result<RunTests>> & one : read) {
+  for (std::size_t i = 0; std::optional<Result<RunDigest>> & one : ReadDigests(service, runs, flags, unavailable)) {
     const RunSummary& run = runs[i++];
     if (one && *one) {
-      found.runs.push_back(**std::move(one));
+      if ((*one)->may_have_gone_back) console.Say(WarnOfNewLead(run.id));
+      found.runs.push_back(std::move((*one)->tests));
       continue;
     }
     if (one && one->error().kind == ErrorKind::kNotFound && HasGone(service, run.id, listed_again)) continue;

@@ -16,8 +16,10 @@
 #include "tools/cli/json_log.h"
 #include "tools/cli/log_sink.h"
 #include "tools/cli/open_service.h"
+#include "tools/client/cluster_service.h"
 #include "tools/client/interruption.h"
 #include "tools/dashboard/node_site.h"
+#include "tools/report/run_digest.h"
 
 namespace tine {
 namespace {
@@ -44,10 +46,16 @@ bool IsDiskError(const Error& error) {
          error.message.contains("disk image is malformed");
 }
 
+Node::MakeDigest MakeDigestIn(NodeId self) {
+  return [self, maker = std::make_shared<DigestMaker>()](RunId run, const std::function<Bytes(ByteView)>& door) {
+    return maker->Make(*ClusterFromInside(self, door), run);
+  };
+}
+
 // Waits for a disk that gives errors, as a running node does. Each try is a whole start, and holds nothing afterwards.
 Result<std::unique_ptr<Node>> StartOnceTheDiskWorks(const NodeConfig& config, const std::stop_token& stop) {
   for (bool has_said_so = false;; has_said_so = true) {
-    Result<std::unique_ptr<Node>> node = Node::Start(config, NodeSite(config.id));
+    Result<std::unique_ptr<Node>> node = Node::Start(config, NodeSite(config.id), MakeDigestIn(config.id));
     if (node || !IsDiskError(node.error())) return node;
     if (!has_said_so) spdlog::error("cannot start ({}), and will keep trying; check the disk", node.error().message);
     if (!Sleep(std::chrono::seconds(2), stop)) return node;

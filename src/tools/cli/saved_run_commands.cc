@@ -74,7 +74,30 @@ Result<> ReadTextOfEndedTest(RunService& service, const Manifest& manifest, Blob
   return {};
 }
 
+// A cluster reads only that test's part of the record. False, having printed nothing, unless the run is a long list
+// whose tests have all been joined, and the word is one of them.
+Result<bool> PrintTestOfLongList(RunService& service, RunId run, const std::string& word, Console& console) {
+  constexpr std::uint32_t kFewestTests = 1000;
+  const RunSummary summary = TRY(service.Summarise(run));
+  if (!IsAnswer(summary.status) || summary.test_count < kFewestTests) return false;
+  const Manifest outline = TRY(service.Wait(run, {.file_prefix = "/"}));  // No file's name starts so.
+  if (outline.record.leftovers.size > 0 || outline.record.step_count < summary.test_count) return false;
+  const std::optional<TestInList> test = TRY(FindTestInList(outline.spec.job, *TRY(service.OpenBlobs(outline)), word));
+  if (!test) return false;
+  const Manifest manifest = TRY(service.Wait(run, {.file_prefix = test->name + "/"}));
+  const auto print = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) {
+    console.Print(stream, AsText(text));
+    return console.status();
+  };
+  TRY(ReadTextOfTest(manifest.record, *TRY(service.OpenBlobs(manifest)), *test, print));
+  return true;
+}
+
 Result<> Logs(RunService& service, const Flags& flags, Console& console) {
+  if (!flags.cluster.empty() && flags.task != "0" &&
+      TRY(PrintTestOfLongList(service, TRY(ResolveRun(service, flags.run)), flags.task, console))) {
+    return {};
+  }
   TextPosition printed;  // Of the wanted text.
   return ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
     const TaskId wanted = TRY(FindTask(manifest, blobs, flags.task));

@@ -385,14 +385,28 @@ class ClusterService : public RunService {
     Listing listing;
     for (std::optional<RunId> next = RunId{}; next;) {
       // A job's earlier runs only say which failures are new, and its result must be fetched even without etcd.
-      const ListRunsFrom request{*next, only};
-      ListRunsFrom::Reply some = TRY(wanted.last_before.empty() ? link_.Call(request) : link_.Try(request));
+      ListRunsFrom request{*next, only, !wanted.last_before.empty() && !Passed(listed_at_ + 2s)};
+      Result<ListRunsFrom::Reply> reply = wanted.last_before.empty() ? link_.Call(request) : link_.Try(request);
+      if (!reply && std::exchange(request.is_follow_up, false)) reply = link_.Try(request);
+      ListRunsFrom::Reply some = TRY(std::move(reply));
       std::ranges::move(some.runs, std::back_inserter(listing.runs));
       listing.left_out = some.left_out;
       next = some.next;
+      if (!request.is_follow_up) listed_at_ = After(0s);
     }
     return listing;
   }
+
+  Digests ReadDigestsOf(std::span<const RunId> runs) override {
+    Digests all;
+    for (std::size_t first = 0; first < runs.size(); first += ReadDigests::kMaxRuns) {
+      const auto some = runs.subspan(first, std::min(runs.size() - first, ReadDigests::kMaxRuns));
+      all.merge(link_.Try(ReadDigests{{some.begin(), some.end()}}).value_or(Digests()));
+    }
+    return all;
+  }
+
+  Result<RunSummary> Summarise(RunId run) override { return TRY(Find(run)).Summary(); }
 
   Result<Activity> Observe(RunId run) override {
     TRY(Recollect(run));
@@ -600,7 +614,8 @@ class ClusterService : public RunService {
   std::vector<Upload> uploads_;                       // Since the last Submit.
   std::optional<etcd::Era> refused_in_;               // In which an id was not free.
   std::optional<RunId> last_cancelled_;
-  RunEntry latest_;  // The last that we heard of, which saves asking again.
+  Deadline listed_at_;  // A listing of earlier runs just after it need be no fresher.
+  RunEntry latest_;     // The last that we heard of, which saves asking again.
 };
 
 }  // namespace

@@ -111,6 +111,10 @@ class RunService {
     std::uint64_t left_out = 0;
   };
   virtual Result<Listing> ListSome(const Wanted& /*wanted*/) { return Listing{TRY(List())}; }
+  // The encoded digests that it has of some runs that have just been listed. See report/run_digest.h.
+  virtual std::map<RunId, Bytes> ReadDigestsOf(std::span<const RunId> /*runs*/) { return {}; }
+  // As it would be listed. A cluster reads none of its files for that.
+  virtual Result<RunSummary> Summarise(RunId run) { return TRY(Describe(run)).Summary(); }
   // What a run that has not finished is doing. If there is no timeline, that of its record is the latest.
   virtual Result<Activity> Observe(RunId run) = 0;
   // Empty if there is no cluster.

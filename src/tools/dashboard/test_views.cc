@@ -6,6 +6,7 @@
 #include "net/deadline.h"
 #include "tools/report/live_tests.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/run_digest.h"
 #include "tools/report/test_text.h"
 
 namespace tine {
@@ -124,17 +125,31 @@ Result<RunTests> ReadIfFew(RunService& service, const LiveRun& live) {
   return run;
 }
 
-Result<Json> RunningJson(RunService& service, RunId id) {
-  const LiveRun live = TRY(ReadLiveRun(service, id));
-  const RunTests run = TRY(ReadIfFew(service, live));
+Json RunningJson(const RunTests& run) {
   Json view = FailuresJson(run);
   view.update({{"counts", ""}, {"longest", NameRunning(run.tests)}, {"seconds_left", SecondsLeft(run)}});
   if (!run.tests.empty()) {
     view["counts"] = CountTests(run.tests);
-  } else if (const std::uint64_t failed = TRY(CountFailedTasks(service, live)); failed > 0) {
-    view["counts"] = Counted(failed, "failed task") + " so far";
+  } else if (run.run.gist.failed_tasks > 0) {
+    view["counts"] = Counted(run.run.gist.failed_tasks, "failed task") + " so far";
   }
   return view;
+}
+
+Result<Json> ReadRunningJson(RunService& service, RunId id) {
+  const LiveRun live = TRY(ReadLiveRun(service, id));
+  RunTests run = TRY(ReadIfFew(service, live));
+  if (run.tests.empty()) run.run.gist.failed_tasks = TRY(CountFailedTasks(service, live));
+  return RunningJson(run);
+}
+
+// It takes those that have digests out of `runs`.
+std::vector<RunTests> TakeDigested(RunService& service, std::vector<RunSummary>& runs) {
+  std::map<RunId, RunDigest> digests = FetchDigests(service, runs);
+  std::erase_if(runs, [&](const RunSummary& run) { return digests.contains(run.id); });
+  std::vector<RunTests> read;
+  for (auto& [id, digest] : digests) read.push_back(std::move(digest.tests));
+  return read;
 }
 
 }  // namespace
@@ -179,16 +194,22 @@ Json NightOfTests::ViewRunning(RunService& service, std::span<const RunSummary> 
   const MutexLock lock(mutex_);
   auto earlier = std::exchange(running_, {});
   std::multimap<Deadline, RunId> by_age;
+  std::vector<RunSummary> due;
   for (const RunSummary& run : runs) {
     if (run.status != RunStatus::kRunning) continue;
-    by_age.emplace((running_[run.id] = std::move(earlier[run.id])).first, run.id);
+    const Deadline asked = (running_[run.id] = std::move(earlier[run.id])).first;
+    if (Passed(asked + 1s)) due.push_back(run);
   }
+  std::vector<RunTests> digested = TakeDigested(service, due);
+  std::ignore = MarkNewFailures(service, digested);
+  for (const RunTests& run : digested) running_[run.run.id] = std::pair(After(0s), RunningJson(run));
+  for (const auto& [id, known] : running_) by_age.emplace(known.first, id);
   Json view = Json::object();
   const Deadline enough = After(500ms);
   for (std::size_t bytes = 0; const auto& [asked, id] : by_age) {
     Json& known = running_[id].second;
     if (!Passed(enough) && Passed(asked + 1s)) {
-      running_[id] = std::pair(After(0s), RunningJson(service, id).value_or(Json()));
+      running_[id] = std::pair(After(0s), ReadRunningJson(service, id).value_or(Json()));
     } else if (Passed(asked + kOldestCounts)) {
       known = Json();
     }
@@ -226,8 +247,9 @@ Json NightOfTests::View(RunService& service, std::span<const RunSummary> runs) {
 // A run that cannot be read is still shown, by its first error.
 void NightOfTests::ReadSome(RunService& service, std::span<const RunSummary> runs) {
   const Deadline enough = After(1s);
-  std::vector<RunTests> read;
-  for (std::size_t tests = 0; const RunSummary& run : runs) {
+  std::vector<RunSummary> others(runs.begin(), runs.end());
+  std::vector<RunTests> read = TakeDigested(service, others);
+  for (std::size_t tests = 0; const RunSummary& run : others) {
     if (Passed(enough) || tests > kMostTests / 10) break;
     if (run.gist.tasks > kMostTests) continue;
     if (Result<RunTests> one = ReadUnpassedTests(service, run))

@@ -43,14 +43,14 @@ Result<> CheckKnown(const LiveRun& run) {
   return Fail(ErrorKind::kUnavailable, "run {} cannot be shown yet: {}", ToString(run.manifest.id), run.why_unknown);
 }
 
-Result<TestCases> ReadLastTests(RunService& service, const RunSummary& run) {
+}  // namespace
+
+Result<TestCases> ReadLastTests(RunService& service, const RunSummary& run, std::uint64_t most) {
   const LastRuns last_runs = TRY(LastRuns::List(service, {{run.job_key(), run.submit_time}}));
   const RunSummary* last = last_runs.Find(run.job_key(), run.submit_time);
-  if (last == nullptr || last->test_count == 0) return TestCases();
+  if (last == nullptr || last->test_count == 0 || last->test_count > most) return TestCases();
   return TRY(ReadCurrentTests(service, TRY(ReadLiveRun(service, last->id)))).tests;
 }
-
-}  // namespace
 
 Result<LiveRun> ReadLiveRun(RunService& service, RunId id) {
   LiveRun run;
@@ -100,8 +100,12 @@ Result<std::uint64_t> CountFailedTasks(RunService& service, const LiveRun& run) 
 
 void CompareWithLastRun(RunService& service, const LiveRun& live, RunTests& run) {
   if (!MarkNewFailures(service, {&run, 1}) || run.run.status != RunStatus::kRunning || run.run.test_count == 0) return;
+  SetTimeLeft(live, ReadLastTests(service, run.run).value_or(TestCases()), run);
+}
+
+void SetTimeLeft(const LiveRun& live, const TestCases& before, RunTests& run) {
   const ListPace pace = {.busy_slots = live.activity.progress.running, .age = WallClock() - run.run.submit_time};
-  run.time_left = EstimateTimeLeft(run.tests, ReadLastTests(service, run.run).value_or(TestCases()), pace);
+  run.time_left = EstimateTimeLeft(run.tests, before, pace);
 }
 
 std::vector<const TestCase*> LongestRunning(const TestCases& tests, std::size_t most) {

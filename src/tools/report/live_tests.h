@@ -24,6 +24,10 @@ Result<RunTests> ReadCurrentTests(RunService& service, const LiveRun& live);
 // Sets those two, as far as the job's earlier runs can be read. `run` must have all its tests.
 void CompareWithLastRun(RunService& service, const LiveRun& live, RunTests& run);
 
+// The tests of the job's last run, unless they are more than `most`; and the time left by them.
+Result<TestCases> ReadLastTests(RunService& service, const RunSummary& run, std::uint64_t most = UINT64_MAX);
+void SetTimeLeft(const LiveRun& live, const TestCases& before, RunTests& run);
+
 // Those that have been running for longest, in that order.
 std::vector<const TestCase*> LongestRunning(const TestCases& tests, std::size_t most);
 

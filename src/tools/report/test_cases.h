@@ -28,7 +28,7 @@ enum class Novelty : std::uint8_t {
 
 struct TestCase {
   TaskId task;
-  std::uint32_t count = 1;  // Over 1 only for a very long series of unfinished ones.
+  std::uint32_t count = 1;  // Over 1 only for a very long series of unfinished ones, and in a RunDigest.
   std::optional<std::string> failure;
   std::optional<std::string> error;  // Why it has no verdict, or not all of its output.
   std::vector<Stretch> text;         // Its descendants' too, in program order.
@@ -49,11 +49,15 @@ struct TestCase {
   struct Waived {
     std::string failure;
     std::string reason;  // The waiver's.
+    TINE_FIELDS(failure, reason)
   };
   std::optional<Waived> waived;
   std::shared_ptr<const std::vector<Waiver>> waivers;  // Those of its section. May be null.
   std::string unneeded_waiver;  // The reason of one that covers it, if it has passed and no test needed that.
   bool is_repeat = false;       // It has passed, but only as a copy of an earlier test of its section.
+  // For a RunDigest.
+  TINE_FIELDS(task, count, failure, error, name, shares_name, seed, is_numbered, cpu_time, timed_out, is_left_over,
+              is_reason_partial, is_pending, running_for, waived, unneeded_waiver, is_repeat)
 
   // Sets `failure` or `waived`, or clears both.
   void SetFailure(std::optional<std::string> why);

@@ -7,6 +7,7 @@
 
 #include "runs/run/replay_name.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/run_digest.h"
 
 namespace tine {
 namespace {
@@ -43,10 +44,12 @@ class Comparison {
   void PassOver(const RunSummary& run) { back_to_ = run.submit_time; }
   void Stop() { open_.clear(); }
 
+  std::optional<RunId> baseline() const { return is_done() ? std::nullopt : baseline_; }
   // If the run has a baseline, this is all that it needs. One that has been removed or hidden tells nothing.
-  Result<> UseBaseline(RunService& service) {
+  Result<> UseBaseline(RunService& service, const std::map<RunId, RunDigest>& digests) {
     if (!baseline_ || is_done()) return {};
-    const Result<> added = *baseline_ == RunId{} || *baseline_ == own_ ? Result<>() : AddRun(service, *baseline_);
+    const Result<> added =
+        *baseline_ == RunId{} || *baseline_ == own_ ? Result<>() : AddRun(service, digests, *baseline_);
     Stop();
     return added || added.error().kind == ErrorKind::kUnavailable ? added : Result<>();
   }
@@ -84,7 +87,12 @@ class Comparison {
     std::set<std::string_view> errors;
   };
 
-  Result<> AddRun(RunService& service, RunId id) {
+  Result<> AddRun(RunService& service, const std::map<RunId, RunDigest>& digests, RunId id) {
+    if (const auto digest = digests.find(id); digest != digests.end() && IsFinished(digest->second.tests.run.status)) {
+      const RunTests& known = digest->second.tests;
+      if (known.run.has_named_tests()) Add(known.run, known.tests);
+      return {};
+    }
     const RunSummary run = TRY(service.Describe(id)).Summary();
     if (run.has_named_tests()) Add(run, TRY(ReadEndedTests(service, run)));
     return {};
@@ -129,7 +137,12 @@ const RunSummary* LastRuns::Find(JobKey job, Time before) const {
 
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
   std::list<Comparison> open(runs.begin(), runs.end());
-  for (Comparison& one : open) TRY(one.UseBaseline(service));
+  std::vector<RunId> baselines;
+  for (const Comparison& one : open) {
+    if (const std::optional<RunId> baseline = one.baseline()) baselines.push_back(*baseline);
+  }
+  const std::map<RunId, RunDigest> of_baselines = FetchDigests(service, baselines);
+  for (Comparison& one : open) TRY(one.UseBaseline(service, of_baselines));
   for (unsigned back = 0; back < kMostRunsBack; ++back) {
     open.remove_if([](const Comparison& one) { return one.is_done(); });
     if (open.empty()) break;
@@ -137,9 +150,17 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
     wanted.reserve(open.size());
     for (const Comparison& one : open) wanted.emplace_back(one.job(), one.back_to());
     const LastRuns last_runs = TRY(LastRuns::List(service, std::move(wanted)));
+    std::vector<RunSummary> to_read;
+    for (const Comparison& one : open) {
+      const RunSummary* last = last_runs.Find(one.job(), one.back_to());
+      if (last != nullptr) to_read.push_back(*last);
+    }
+    const std::map<RunId, RunDigest> digests = FetchDigests(service, to_read);
     for (Comparison& one : open) {
       const RunSummary* last = last_runs.Find(one.job(), one.back_to());
-      const Result<TestCases> before = last == nullptr ? TestCases() : ReadEndedTests(service, *last);
+      const Result<TestCases> before = last == nullptr              ? TestCases()
+                                       : digests.contains(last->id) ? digests.at(last->id).tests.tests
+                                                                    : ReadEndedTests(service, *last);
       if (!before && before.error().kind == ErrorKind::kUnavailable) return std::unexpected(before.error());
       // A test may have passed in a run that is damaged, so the one before that cannot show its failure to be old.
       if (last == nullptr || (!before && IsAnswer(last->status))) {

@@ -28,10 +28,11 @@ RunStatus StatusLike(TestVerdict verdict) {
 
 std::string CountTests(const TestCases& tests) {
   std::map<TestVerdict, std::size_t> counts;
+  std::size_t repeats = 0;
   for (const TestCase& test : tests) {
     if (!test.task.is_root()) counts[test.verdict()] += test.count;
+    if (test.is_repeat) repeats += test.count;
   }
-  const std::size_t repeats = std::ranges::count(tests, true, &TestCase::is_repeat);
   std::size_t total = 0;
   std::vector<std::string> parts;
   for (const auto& [verdict, count] : counts) {

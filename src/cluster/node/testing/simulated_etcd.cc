@@ -273,6 +273,7 @@ void SimulatedEtcd::Save(const Server& server) const {
 
 Result<Outcome> SimulatedEtcd::Commit(NodeId host, NodeId writer, const Transaction& transaction) {
   const OneStep step(threads_);
+  ++transactions_;
   Server& leader = *TRY(LeaderFor(host));
   Outcome outcome = TRY(leader.state->store.Commit(transaction));
   outcome.cluster = leader.log.history;

@@ -51,6 +51,7 @@ class SimulatedEtcd {
   bool has_been_restored() const { return has_been_restored_; }
   // Of any server.
   std::uint64_t starts() const { return starts_; }
+  std::uint64_t transactions() const { return transactions_; }
   bool IsRunning(NodeId host) const;
 
   // Requests to the member on `host`, as they arrive there. kUnavailable unless it votes and is part of a quorum.
@@ -124,6 +125,7 @@ class SimulatedEtcd {
   std::uint64_t serial_ = 0;                    // For terms, histories and ids.
   std::map<std::string, std::uint64_t> changes_;
   std::uint64_t starts_ = 0;
+  std::uint64_t transactions_ = 0;
   bool has_been_restored_ = false;
   bool is_stalled_election_outdated_ = false;
 };

@@ -26,7 +26,15 @@ struct Job {
   std::map<TaskId, std::uint64_t> moved_bytes;
 };
 
+// A scheduler's own messages.
+struct Talk {
+  std::uint64_t messages_sent = 0;
+  std::uint64_t bytes_sent = 0;
+  std::set<NodeId> peers;  // In either direction.
+};
+
 struct Traffic {
+  Talk talk;
   std::uint64_t messages_received = 0;
   std::uint64_t spare_blobs_sent = 0;
   std::map<Hash, int> copies_sent;

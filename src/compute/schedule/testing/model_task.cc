@@ -164,6 +164,8 @@ std::optional<ModelTask::Request> ModelTask::Step(const Op& op, BlobMap& blobs) 
       return Use{spec_.fork->parent, op.piece, op.amount * kKilobyte};
     case Op::kSpin:
       return Compute{};
+    case Op::kErr:
+      return Ending(Error{ErrorKind::kUnavailable, "it cannot be run", static_cast<ErrorCode>(op.amount)});
     case Op::kFork:
       open_.push_back({std::exchange(forked_, forked_ + op.amount), 0, op.amount});
       return std::make_shared<const ForkSpec>(spec_.id(), open_.back().first_child, op.amount, Write(blobs));

@@ -27,6 +27,7 @@ struct Op {
     kWrite,
     kNeedHeap,
     kReadClock,
+    kErr,  // Its attempt ends with kUnavailable, and `amount` as its ErrorCode.
     // These stand for bulk data, which takes time to move and has no part in the answer. `amount` is in kB.
     kMake,
     kUseSiblings,  // What sibling number `piece` made.

@@ -101,10 +101,14 @@ void SimulatedNode::ContinueAfter(Duration delay, std::uint64_t serial) {
 }
 
 void SimulatedNode::Apply(const Send& send) {
-  world_.Carry(
-      id_, send.to, simulation::Line::kControl, [from = id_, bytes = Encode(send.message)](SimulatedNode& node) {
-        node.Tell([&](Scheduler& scheduler) { scheduler.OnMessage(from, Decode<Message>(bytes, "message").value()); });
-      });
+  Bytes bytes = Encode(send.message);
+  Talk& talk = world_.traffic(id_).talk;
+  ++talk.messages_sent;
+  talk.bytes_sent += bytes.size();
+  if (talk.peers.insert(send.to).second) world_.traffic(send.to).talk.peers.insert(id_);
+  world_.Carry(id_, send.to, simulation::Line::kControl, [from = id_, bytes = std::move(bytes)](SimulatedNode& node) {
+    node.Tell([&](Scheduler& scheduler) { scheduler.OnMessage(from, Decode<Message>(bytes, "message").value()); });
+  });
 }
 
 void SimulatedNode::Apply(const StartAttempt& start) {

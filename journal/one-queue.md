@@ -1,0 +1,38 @@
+# One queue of waiting jobs
+
+**The problem.** A lead with a backlog sent its ticket to up to 64 nodes every 3 s, and its steward reminded it of the run every 2 s. A tester counted 16 to 18 messages a second for each waiting job on 32 nodes.
+Each job's history went to every node, and a node that was down missed it ([NSH1](bugs/NSH1-a-node-that-was-down-lacks-history.md)). So every node came to have a connection to every other.
+
+## The designs
+
+| Design | For | Against |
+|---|---|---|
+| Standing invitations, as in 0.6.0 | No node is special | Messages and connections grow with the jobs that wait. A node sees only the jobs that happened to rank it high |
+| A node with a free slot asks a central queue which job is next | One place decides | A round trip for each slot. Preemption, memory and affinity would all move there. Every slot waits while that node is away |
+| **The accountant keeps the queue, and offers each node a dozen jobs** | It rides on messages that are sent anyway. An offer is an invitation, so the worker decides as before | An offer may be one period old, which is 2 s on 1,000 nodes |
+
+The second was not built. The first is still how a job gets its first nodes, within milliseconds; how forks below the root are lent; and what a lead falls back on if the accountant has not confirmed its posting for 5 s.
+So only their repetition went, with the repeated outlooks.
+
+Idle nodes tell the accountant nothing. It takes their silence for idleness, and makes them offers unasked, so it needs no register that a successor would lack.
+
+## The rest of what a waiting job said
+
+| Was | Is |
+|---|---|
+| A steward's reminder every 2 s | Each change is told until it is heard, to a replaced lead too. An unchanged entry is repeated at doubling intervals, up to 5 minutes |
+| A pulse every 3 s from each node that had once worked on it | Up to 40 s apart, while the lead answers |
+| Its history, to every node | To three. The next lead asks six, and takes the youngest |
+
+A list now also invites no more slots than its lead can keep busy, at 100 µs a test, for as long as over 500 tests end each second.
+
+## Measured
+
+[What a full cluster costs](../docs/scale.md#a-full-cluster), with the queue and without. In the simulator, an urgent job of 100 five-second tests ends after 6.0 to 6.6 s on 1,000 nodes of 16 slots with 900 jobs.
+That leaves out the upload of its program and the acknowledgement. On real nodes, `waiting_jobs_never_stop_talking` counts 5.7 messages a second for each job, from 16 to 18, and still fails.
+
+## What is left
+
+- A list with no history starts its first test beside the slots, since it may be short. If that is long, its checkpoints cost about five messages a second. They are all that `waiting_jobs_never_stop_talking` still counts.
+- The accountant has a connection to every busy node, and a lead to each of its workers. A tree of accountants would mend the first.
+- Most messages of a full cluster are the heartbeats of running tasks: twelve a second between each worker and each lead that it works for.

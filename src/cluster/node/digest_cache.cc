@@ -1,0 +1,128 @@
+#include "cluster/node/digest_cache.h"
+
+#include "base/memory/budget.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An open run's digest is fresh for this long for each that is being asked about. So a few jobs are shown as they are
+// now, and hundreds a little late.
+constexpr auto kFreshnessPerRun = 10ms;
+constexpr auto kLongestFresh = 1000ms;
+// For so many times as long, it is given out while the next is being made.
+constexpr int kStaleness = 5;
+constexpr auto kPatience = 3s;
+constexpr auto kKeptAfterUse = 30min;
+
+}  // namespace
+
+Digests ReadDigestsFor(const Catalog& catalog, const User& reader, std::span<const RunId> runs) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  std::array<std::vector<RunId>, RunTable::kShards> by_shard;
+  for (const RunId run : runs) by_shard.at(RunTable::ShardOf(run)).push_back(run);
+  std::map<NodeId, CollectDigests> requests;
+  for (unsigned shard = 0; shard < RunTable::kShards; ++shard) {
+    const std::vector<NodeId> nodes = view->LiveFirst(InLineFor(shard, *view));
+    if (nodes.empty() || by_shard.at(shard).empty()) continue;
+    CollectDigests& request = requests[nodes.front()];
+    request.reader = reader;
+    std::ranges::copy(by_shard.at(shard), std::back_inserter(request.runs));
+  }
+  Digests all;
+  for (auto& [node, some] : Errand(catalog.peers).AskEach(std::move(requests))) {
+    if (some) all.merge(*some);
+  }
+  return all;
+}
+
+std::map<RunId, RecentRuns::Run> DigestCache::FindReadable(const CollectDigests& request) {
+  std::map<unsigned, std::vector<RunId>> by_shard;
+  for (const RunId run : request.runs) by_shard[RunTable::ShardOf(run)].push_back(run);
+  std::map<RunId, RecentRuns::Run> found;
+  for (const auto& [shard, runs] : by_shard) {
+    if (auto some = catalog_.indexer.Of(shard)->FindRecent(runs, After(-ShardIndex::kLagOfFollowUp)))
+      found.merge(*some);
+  }
+  std::erase_if(found, [&](const auto& one) {
+    const Result<RunSummary> run = Decode<RunSummary>(one.second.summary, "summary");
+    return !run || one.second.sources.empty() || !Ownership::Of(*run).Admits(request.reader);
+  });
+  return found;
+}
+
+Digests DigestCache::Collect(const CollectDigests& request) {
+  const std::map<RunId, RecentRuns::Run> listed = FindReadable(request);
+  const Deadline now = After(0s);
+  std::vector<RunId> to_ask;
+  std::vector<RunId> awaited;
+  {
+    const MutexLock lock(state_->mutex);
+    Trim();
+    const auto is_watched = [&](const auto& one) {
+      return std::get<std::optional<NodeId>>(one.second.version) && now < one.second.wanted_at + 1min;
+    };
+    const auto freshness = std::min(kFreshnessPerRun * std::ranges::count_if(state_->kept, is_watched), kLongestFresh);
+    for (const auto& [id, run] : listed) {
+      const decltype(Kept::version) version = {run.is_settled ? run.revision : 0, run.epoch,
+                                               run.is_settled ? std::nullopt : std::optional(run.sources.front())};
+      Kept& kept = state_->kept[id];
+      if (kept.version != version) kept = {.version = version};
+      kept.wanted_at = now;
+      if (!run.is_settled && now > kept.asked_at + kStaleness * freshness) kept.digest.clear();
+      if (kept.digest.empty()) awaited.push_back(id);
+      const bool is_fresh = !kept.digest.empty() && (run.is_settled || now < kept.asked_at + freshness);
+      if (!is_fresh && !std::exchange(kept.is_due, true)) to_ask.push_back(id);
+    }
+  }
+  for (const RunId run : to_ask) Ask(run, listed.at(run));
+
+  const MutexLock lock(state_->mutex);
+  state_->answered.wait_until(state_->mutex, now + kPatience, [&]() REQUIRES(state_->mutex) {
+    while (!awaited.empty() && !state_->kept[awaited.back()].is_due) awaited.pop_back();
+    return awaited.empty();
+  });
+  Digests digests;
+  std::uint64_t bytes = 0;
+  for (const auto& [id, run] : listed) {
+    const Bytes& digest = state_->kept[id].digest;
+    if (!digest.empty() && (bytes += digest.size()) <= BufferBytes(4 << 20)) digests[id] = digest;
+  }
+  return digests;
+}
+
+void DigestCache::Ask(RunId run, const RecentRuns::Run& listed) {
+  const NodeId source = catalog_.peers.view()->LiveFirst(listed.sources).front();
+  const auto version = [&] {
+    const MutexLock lock(state_->mutex);
+    return state_->kept[run].version;
+  }();
+  catalog_.peers.Scatter({&source, 1}, DigestRun{.run = run, .is_settled = listed.is_settled},
+                         [state = state_, run, version, asked_at = After(0s)](const std::vector<Bytes>& replies) {
+                           const MutexLock lock(state->mutex);
+                           const auto kept = state->kept.find(run);
+                           if (kept != state->kept.end() && kept->second.version == version) {
+                             kept->second.digest = DecodeReply<Bytes>(replies.front()).value_or(Bytes());
+                             kept->second.asked_at = asked_at;
+                             kept->second.is_due = false;
+                           }
+                           state->answered.notify_all();
+                         });
+}
+
+// It keeps to a sixty-fourth of --memory, but for what is on its way.
+void DigestCache::Trim() {
+  std::vector<std::pair<Deadline, RunId>> by_use;
+  for (const auto& [run, kept] : state_->kept) {
+    if (!kept.is_due) by_use.emplace_back(kept.wanted_at, run);
+  }
+  std::ranges::sort(by_use, std::greater());
+  std::uint64_t bytes = 0;
+  for (const auto& [wanted_at, run] : by_use) {
+    bytes += sizeof(Kept) + state_->kept.at(run).digest.size();
+    if (bytes > 4 * BufferBytes(16 << 20) || Passed(wanted_at + kKeptAfterUse)) state_->kept.erase(run);
+  }
+}
+
+}  // namespace tine
