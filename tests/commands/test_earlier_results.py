@@ -171,15 +171,17 @@ def test_a_pattern_that_matches_nothing_tonight_leaves_no_earlier_match(tine, su
 def test_no_file_that_the_job_is_made_from_is_removed(use, fetch, tine, subject, tmp_path):
     text = {"empty": "", "list": '[[test]]\nname = "dut"\n'}.get(use, "42")
     (tmp_path / "golden").write_text(text)
-    fetch({"ref": {"args": [f"write=made.toml,{text}"], **({"expect": {"made.toml": "golden"}} if use == "matched" else {})}})
+    named = "--name", "nightly"  # Or lists that share no test are taken for two jobs, and nothing is removed.
+    expect = {"expect": {"made.toml": "golden"}} if use == "matched" else {}
+    fetch({"ref": {"args": [f"write=made.toml,{text}", "write=stale,1"], **expect}}, *named)
     made = tmp_path / "results/ref/made.toml"
     if use == "list":
-        tine.check("run", "--out", tmp_path / "results", "--tests", made, subject)
+        tine.check("run", "--out", tmp_path / "results", "--tests", made, *named, subject)
     elif use == "live":
-        fetch({"dut": []}, "--live", f"stimulus={made}")
+        fetch({"dut": []}, "--live", f"stimulus={made}", *named)
     else:
-        fetch({"dut": {"files": {"stimulus": "results/ref/made.toml"}}})
-    assert made.exists()
+        fetch({"dut": {"files": {"stimulus": "results/ref/made.toml"}}}, *named)
+    assert made.exists() and not made.with_name("stale").exists()
 
 
 def test_a_tests_folder_that_was_moved_and_linked_keeps_its_files(fetch, tmp_path):

@@ -123,11 +123,11 @@ FILES = {
 }
 
 
-def make_and_run(tine, folder, line_end="\n", edit=""):
+def make_and_run(tine, folder, line_end="\n", edit="", encoding="utf-8"):
     """`edit` is added to the RTL between Verilator and make."""
     for name, text in FILES.items():
         (folder / name).parent.mkdir(parents=True)
-        (folder / name).write_text(text, newline=line_end)
+        (folder / name).write_text(text, encoding, newline=line_end)
     (folder / "main.cpp").write_text(BENCH)
     subprocess.run([VERILATOR, "--cc", "--exe", "-Wno-fatal", "--public-flat-rw", "--top-module", "tb", *FILES, folder / "main.cpp"],
                    cwd=folder, check=True)
@@ -138,9 +138,9 @@ def make_and_run(tine, folder, line_end="\n", edit=""):
     return SavedTest(tine, folder / "obj_dir/Vtb")
 
 
-@pytest.mark.parametrize("line_end", ["\n", "\r\n"], ids=["LF", "CRLF"])
-def test_files_of_one_name_are_told_apart(tine, tmp_path, line_end):
-    source = make_and_run(tine, tmp_path, line_end).blame(None, "tb.both")["source"]
+@pytest.mark.parametrize("line_end,encoding", [("\n", "utf-8"), ("\r\n", "utf-8-sig")], ids=["LF", "CRLF and a byte order mark"])
+def test_files_of_one_name_are_told_apart(tine, tmp_path, line_end, encoding):
+    source = make_and_run(tine, tmp_path, line_end, encoding=encoding).blame(None, "tb.both")["source"]
     assert source.split(";")[0] == "assigned at tb.sv:3, alu/core.sv:2, tb.sv:4, fpu/core.sv:2"
 
 

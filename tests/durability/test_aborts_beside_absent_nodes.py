@@ -25,7 +25,7 @@ int main() {
 
 def holders_of(cluster, text):
     vaults = {node["id"]: Path(node["data_dir"], "vault") for node in cluster.nodes()}
-    return [node for node, vault in vaults.items() if subprocess.run(["grep", "-rq", text, vault]).returncode == 0]
+    return [node for node, vault in vaults.items() if subprocess.run(["grep", "-arq", text, vault]).returncode == 0]
 
 
 def cancel_without(cluster, run, nodes, are_down=False):
@@ -80,6 +80,32 @@ def test_an_abort_keeps_saved_tests_beside_an_inputs_holder_with_a_new_disk(star
         cluster.destroy(emptied)
         cluster.restart(emptied)
         cancel_without(cluster, run, absent, are_down=True)
+        assert verdicts(cluster, run).get("good") == "passed"
+
+
+def test_an_abort_ends_without_an_inputs_holders_if_others_have_its_saved_tests(start_cluster, compile_program, tmp_path):
+    """L192. They never come back."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(5, *SMALL, *site.flags)
+        (tmp_path / "input").write_text("the text of the input")
+        for draw in range(40):  # Until its lead, a copy of the test's text and one of the list will be spared.
+            said = f"the text of test {draw}."
+            tests = write_list(tmp_path, {"good": [f"say={said}"], "hung": ["spin=1000000000000000"]})
+            run = cluster.submit("--input", tmp_path / "input", "--tests", tests, compile_program(SUBJECT))
+            wait_until(lambda run=run: verdicts(cluster, run).get("good") == "passed", "a verdict is shown")
+            emptied, *absent = struck = holders_of(cluster, "the text of the input")
+            needed = [cluster.lead_of(run)], holders_of(cluster, f"{said}$"), holders_of(cluster, f"say={said}")
+            if all(set(nodes) - set(struck) for nodes in needed):
+                break
+            cluster.check("cancel", run)
+        else:
+            pytest.fail("every run was on the input's holders")
+        for node in absent:
+            cluster.kill(node)
+        cluster.destroy(emptied)
+        cluster.restart(emptied)
+        cluster.start("cancel", run)
+        wait_until(lambda: f"{run}: aborted" in cluster.node_logs(), "it is aborted", timeout_s=60)
         assert verdicts(cluster, run).get("good") == "passed"
 
 

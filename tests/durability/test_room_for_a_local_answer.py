@@ -37,6 +37,7 @@ int main(int, char** argv) {
     if (how != "root") Append(how == "append" ? "log" : "log" + std::to_string(i), 1, i);
     Spin(100'000'000);
   });
+  if (argv[2]) getchar();
 }"""
 
 
@@ -54,12 +55,18 @@ def test_an_answer_that_fits_the_disk_is_given(how, tine, compile_program):
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
 def test_saved_children_never_give_their_room_to_the_answer(tine, compile_program, tmp_path):
-    """L461 and L462. With its heading, the log has no chunk in common with the children's parts of it."""
+    """L461 and L462. With its heading, the log has no chunk in common with the children's parts of it.
+
+    The root ends only once those parts take 30 MiB, so the answer could be given only by freeing them.
+    """
     tine.home.mkdir()
     script = r"""mount -t tmpfs -o size=64m,mode=700 disk "$TINE_HOME" || exit
-"$0" run --slots 2 --memory 2G "$1" -- append heading
+timeout 120 sh -c 'until [ $(df -m --output=used "$TINE_HOME" | tail -1) -ge 30 ]; do sleep 0.1; done' |
+  "$0" run --slots 2 --memory 2G "$1" -- append heading
+echo "it exited with $?" >&2
 "$0" wait --out "$2" "$("$0" ls --json | grep -o '"run": *"[0-9a-f]*' | grep -o '[0-9a-f]*$')" > "$2.text" """
     command = ["unshare", "-rm", "sh", "-c", script, TINE, compile_program(CODE), tmp_path / "out"]
     done = subprocess.run(command, env=tine.env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    assert "it exited with 4" in done.stderr and "No space left on device" in done.stderr, done.stderr
     # An abort keeps what a child appended as that child's text.
     assert sum(file.stat().st_size for file in [tmp_path / "out.text", *tmp_path.glob("out/log")]) >= 10 << 20, done.stderr

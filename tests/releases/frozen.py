@@ -42,7 +42,10 @@ def observe(tine: Tine, run: str, place: str) -> Json:
     tine.check("replay", run, "--batch")
     if steps:
         alone = tine("replay", run, "--batch", "--task", task)
-        assert alone.code == (2 if "tine: not compared: " in alone.stderr else 0), alone
+        # The record of a conflict lacks the text of the child whose join failed. Nothing else may be left out.
+        left_out = re.findall(r"^tine: not compared: (\w+)", alone.stderr, re.MULTILINE)
+        lacks_text = left_out == ["text"] and fetched.result["status"] == "conflict"
+        assert alone.code == (2 if lacks_text else 0) and re.search(r"steps? match(es)? the record", alone.stderr), alone
         seen["peeks"] = [digest(tine.check("peek", run, "--step", step, place, "--raw")) for step in (1, len(steps))]
     shown = gdb(tine, run, task, "print/x $pc", "print/x $sp", "print/x *(unsigned long*)$sp@4", "continue")
     seen["gdb"] = re.findall(r"^\$\d = (.*)", shown, re.MULTILINE)

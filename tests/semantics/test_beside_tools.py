@@ -45,3 +45,12 @@ def test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks(tine, start
     first = place.run("--tests", write_list(tmp_path, {"t": ["no"]}), hangs_if_told)  # With a timeout, it would log its end.
     again = place.run("--input-log", first.result["run"], "--tests", write_list(tmp_path, {"t": ["yes"]}, timeout=1), hangs_if_told)
     assert again.result["status"] == "aborted" and "whether it timed out, which the input log lacks" in again.stderr, again
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H700: the log says that the test is never stopped")
+def test_a_rerun_that_hangs_is_aborted_though_the_first_run_ended_within_its_timeout(tine, compile_program, tmp_path):
+    hangs_if_told = compile_program("int main(int, char** argv) { for (volatile int n = 0; *argv[1] == 'y';) n = 1; }")
+    first = tine.run("--tests", write_list(tmp_path, {"t": ["no"]}, timeout=1), hangs_if_told)
+    again = tine.run("--timeout", 10, "--input-log", first.result["run"], "--tests", write_list(tmp_path, {"t": ["yes"]}, timeout=1),
+                     hangs_if_told)
+    assert again.result["status"] == "aborted" and "whether it timed out, which the input log lacks" in again.stderr, again
