@@ -95,3 +95,8 @@ def test_a_model_that_cannot_skip_gets_a_note(tmp_path, flags, reason):
 def test_the_audit_needs_a_number():
     done = subprocess.run([COMPILER, "-ftine-skip-audit=0", "-c", os.devnull], capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (2, "tine-c++: -ftine-skip-audit=0 needs a number from 1 up\n")
+
+
+def test_logic_that_uses_no_signal_compiles(tmp_path):
+    model = Model("verilator", tmp_path, 'module tb(input clk); always @(posedge clk) $c("extern int n; n = 1;"); endmodule')
+    assert b".chunk." in model.compile("model.cpp", "model.o", "-O1", "-ftine-skip").read_bytes()

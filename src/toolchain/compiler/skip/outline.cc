@@ -178,6 +178,10 @@ llvm::Function* Outline(llvm::Function& whole, const Chunk& chunk, std::size_t n
   return Outliner(whole, number, cells, shared).Make(chunk);
 }
 
-bool IsChunk(const llvm::Function& function) { return function.hasFnAttribute(kChunkAttribute); }
+bool IsChunk(const llvm::Function& function) {
+  // The optimiser drops arguments that are not used.
+  return function.hasFnAttribute(kChunkAttribute) && !function.arg_empty() &&
+         function.getArg(0)->getType()->isPointerTy();
+}
 
 }  // namespace tine::skip

@@ -24,7 +24,7 @@ struct SharedLocals {
 llvm::Function* Outline(llvm::Function& whole, const Chunk& chunk, std::size_t number, const Cells& cells,
                         const SharedLocals& shared);
 
-// Whether it is such a function. Its first argument is a module.
+// Whether it is such a function, and still begins with a pointer.
 bool IsChunk(const llvm::Function& function);
 
 }  // namespace tine::skip
