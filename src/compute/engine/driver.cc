@@ -40,6 +40,12 @@ std::size_t MostFetching(const Engine::Options& options) {
   return 2 * std::max(MostSlotsWithin(options.memory_bytes), options.slots) - options.slots;
 }
 
+std::vector<NodeId> KeepersOfHistories(Scheduler& scheduler) {
+  std::vector<NodeId> nodes = scheduler.peers().Trusted();
+  std::erase_if(nodes, IsTransient);
+  return nodes;
+}
+
 schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob,
                                    std::function<std::uint32_t(RunId)> spill_faults,
                                    std::function<schedule::BlobTraffic(RunId)> traffic,
@@ -89,6 +95,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
           },
           checkpoints_.store())),
       task_threads_(options.slots),
+      scouts_(*this, options.slots),
       timer_(StartThread([this](const std::stop_token& stop) { KeepTime(stop); })) {
   cache_.budget().set_shed([this] { ShedResults(); });
   cache_.budget().set_spare(std::bind_front(&Driver::EndAttemptsToSpare, this));
@@ -99,7 +106,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     const auto mail = FromWire<Mail>(bytes);
     // The scheduler sends again whatever it needs an answer to, so this costs only time.
     if (!mail) return spdlog::warn("dropped a message from {}: {}", ToString(from), mail.error().message);
-    if (mail->history) histories_.SaveLater(*mail->history);
+    history_exchange_.OnMail(from, *mail);
     Tell([&](Scheduler& scheduler) {
       for (const schedule::Message& message : mail->messages) scheduler.OnMessage(from, message);
     });
@@ -117,6 +124,7 @@ Driver::~Driver() {
   lock.unlock();
   for (const auto& [run, site] : sites) site->ended.request_stop();
   for (const auto& [serial, attempt] : attempts) attempt->Stop();
+  scouts_.Stop();
   transfers_.Stop();
   checkpoints_.Stop();
   task_threads_.Stop();
@@ -168,18 +176,15 @@ Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
       scheduler.Resign(ticket.run, ticket.epoch);
       return std::unexpected(site.error());
     }
+    deferred_.emplace_back(
+        [this, ticket, nodes = KeepersOfHistories(scheduler)] { history_exchange_.BeginSearch(ticket, nodes); });
     auto leadership = leaderships_[{ticket.run, ticket.epoch}] = std::make_shared<Leadership>();
     return MakeLedRun(*this, *std::move(site), ticket.epoch, std::move(leadership));
   });
 }
 
-void Driver::SaveHistory(RunId run, const HistoryFile& file) {
-  if (alone()) return histories_.Save(file);  // Its process is about to end.
-  histories_.SaveLater(file);
-  const Bytes mail = ToWire(Mail{.run = run, .history = file});
-  for (const NodeId node : Tell([](Scheduler& scheduler) { return scheduler.peers().Trusted(); })) {
-    transport_->Send(node, Channel::kSchedule, mail);
-  }
+void Driver::SaveHistory(const RunTicket& ticket, const HistoryFile& file) {
+  history_exchange_.Save(ticket, file, Tell(KeepersOfHistories));
 }
 
 std::set<RunId> Driver::ListRunsOnDisk() {
@@ -310,6 +315,12 @@ void Driver::Apply(const schedule::ParkAttempt& park) {
   }
 }
 
+void Driver::Apply(schedule::ScoutChildren& order) {
+  const auto site = SiteOf(order.run);
+  if (!site) return;
+  deferred_.emplace_back([this, site, order = std::move(order)]() mutable { scouts_.Post(site, std::move(order)); });
+}
+
 void Driver::Apply(const schedule::SendBlob& send) { blob_outbox_[{send.to, send.run}].push_back(send.hash); }
 
 void Driver::Apply(schedule::SendSpares& send) {
@@ -382,6 +393,7 @@ void Driver::Apply(const schedule::ForgetRun& forget) {
   auto entry = sites_.extract(forget.run);
   if (!entry) return;
   deferred_.emplace_back([this, site = entry.mapped()] {
+    history_exchange_.EndSearch(site->run);
     site->ended.request_stop();
     purger_.Post([this, site] { runners_.Purge(*site); });
   });

@@ -6,9 +6,11 @@
 
 #include "compute/engine/checkpoint_service.h"
 #include "compute/engine/desk.h"
+#include "compute/engine/history_exchange.h"
 #include "compute/engine/lane.h"
 #include "compute/engine/leadership.h"
 #include "compute/engine/runners.h"
+#include "compute/engine/scouts.h"
 #include "compute/engine/task_threads.h"
 #include "compute/engine/transfers.h"
 #include "compute/schedule/scheduler.h"
@@ -57,9 +59,8 @@ class Driver final : public Engine {
   bool alone() const { return transport_ == nullptr; }
   std::size_t node_count() const { return node_count_; }  // Those that are live.
   RunServices& services() const { return services_; }
-  const Histories& histories() const { return histories_; }
-  // On every node that is live.
-  void SaveHistory(RunId run, const HistoryFile& file);
+  HistoryExchange& histories() { return history_exchange_; }
+  void SaveHistory(const RunTicket& ticket, const HistoryFile& file);
   Runners& runners() { return runners_; }
   Transfers& transfers() { return transfers_; }
   CheckpointService& checkpoints() { return checkpoints_; }
@@ -89,6 +90,7 @@ class Driver final : public Engine {
   void Apply(const schedule::StopAttempt& stop);
   void Apply(const schedule::WakeAttempt& wake);
   void Apply(const schedule::ParkAttempt& park);
+  void Apply(schedule::ScoutChildren& order);
   void Apply(const schedule::SendBlob& send);
   void Apply(schedule::SendSpares& send);
   void Apply(schedule::StoreSpares& store);
@@ -121,6 +123,7 @@ class Driver final : public Engine {
   std::atomic<std::size_t> node_count_ = 1;
   Cache cache_;
   Histories histories_;
+  HistoryExchange history_exchange_{histories_, transport_};
   Runners runners_;
   Transfers transfers_;
   CheckpointService checkpoints_;
@@ -148,6 +151,7 @@ class Driver final : public Engine {
   bool closing_ = false;
 
   TaskThreads task_threads_;
+  Scouts scouts_;
   WorkerPool purger_{SIZE_MAX};  // Ends the sandboxes of runs that are over.
   std::jthread timer_;
 };

@@ -41,6 +41,7 @@ void Scheduler::Tick() {
   }
   for (const NodeId suspect : node_.peers.TakeDueProbes()) node_.Tell(suspect, Probe{});
   shares_.Tick();
+  TakeUpOffers();
   slots_.Tick();
 }
 
@@ -74,6 +75,7 @@ void Scheduler::OnMessage(NodeId from, const Message& message) {
       [&]<class Body>(const Body& body) {
         if constexpr (requires { shares_.On(from, body); }) {
           shares_.On(from, body);
+          TakeUpOffers();
         } else if constexpr (std::is_same_v<Body, Probe>) {
           node_.Tell(from, Alive{});
         } else if constexpr (!std::is_same_v<Body, Alive>) {
@@ -107,6 +109,15 @@ void Scheduler::OnRunMessage(NodeId from, const Message& message) {
   if (run == nullptr) return OnUnknownRun(from, message);
   if (has_checkpoints) run->Enlist();
   run->OnMessage(from, message);
+}
+
+void Scheduler::TakeUpOffers() {
+  for (const Posting& offer : shares_.TakeOffers()) {
+    const Run* known = Find(offer.run);
+    const NodeId lead = offer.ticket->lead;
+    if (lead == node_.options.self || (known != nullptr && known->ticket().epoch > offer.epoch)) continue;
+    OnRunMessage(lead, {offer.run, offer.epoch, Invite{*offer.ticket, offer.urgent, offer.outlook}});
+  }
 }
 
 Result<> Scheduler::Lead(const RunTicket& ticket) {
@@ -303,6 +314,10 @@ void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   if (run == nullptr) return;
   run->link().progress().task_cpu += cost.cpu;
   run->link().progress().usage.Count(id.task, cost.phases, node_.options.slots);
+  Counts& counts = run->link().progress().counts;
+  counts.faults += cost.faults;
+  counts.fresh_bytes = std::max(counts.fresh_bytes, cost.fresh_bytes);
+  counts.moved_bytes = node_.options.traffic(id.run).received_bytes;
   run->tasks().Finish(id, std::move(ending), cost);
 }
 
@@ -312,6 +327,13 @@ void Scheduler::Promote(const AttemptId& id) {
 
 void Scheduler::PutBack(const AttemptId& id) {
   if (Run* run = Find(id.run)) run->tasks().PutBack(id);
+}
+
+void Scheduler::OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches) {
+  Run* run = Find(order.run);
+  if (run == nullptr) return;
+  run->link().progress().counts.scouts += touches.size();
+  run->tasks().OnScouted(order, touches);
 }
 
 bool Scheduler::IsSaving() const {
@@ -450,6 +472,7 @@ void Scheduler::Forget(RunId run, bool is_over) {
   slots_.Remove(*Find(run));
   runs_.erase(run);
   node_.awake.erase(run);
+  node_.postings.erase(run);
   node_.effects.push_back(ForgetRun{run, is_over});
 }
 

@@ -103,6 +103,9 @@ class Scheduler {
   void Promote(const AttemptId& id);
   void PutBack(const AttemptId& id);
 
+  // With a touch for each of the order's first children.
+  void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches);
+
   // Not while its last one is being copied.
   bool MayCheckpoint(const AttemptId& id) const;
   // It is on this node's disk.
@@ -146,6 +149,7 @@ class Scheduler {
   Run* FindLed(RunId run, Epoch epoch) const;
   Run& Admit(const RunTicket& ticket);
   void OnRunMessage(NodeId from, const Message& message);
+  void TakeUpOffers();
   void OnUnknownRun(NodeId from, const Message& message);
   void Forget(RunId run, bool is_over);
   void Bury(RunId run, Epoch epoch);

@@ -20,12 +20,21 @@ struct Job {
   Duration computed{};  // By all attempts, lost ones too, if the job has checkpoints.
   int resumed = 0;      // Attempts that went on from a checkpoint.
   int parkings = 0;
+  std::uint64_t scouts = 0;
   // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.
   std::map<TaskId, std::pair<NodeId, std::uint32_t>> made_on;
   std::map<TaskId, std::uint64_t> moved_bytes;
 };
 
+// A scheduler's own messages.
+struct Talk {
+  std::uint64_t messages_sent = 0;
+  std::uint64_t bytes_sent = 0;
+  std::set<NodeId> peers;  // In either direction.
+};
+
 struct Traffic {
+  Talk talk;
   std::uint64_t messages_received = 0;
   std::uint64_t spare_blobs_sent = 0;
   std::map<Hash, int> copies_sent;
