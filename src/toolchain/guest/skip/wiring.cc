@@ -153,6 +153,13 @@ void Unite(PrivateVector<Reader>& readers) {
   readers.resize(kept);
 }
 
+// How often it has been reached since the last plan.
+std::uint64_t TurnsOf(const ChunkState& chunk) {
+  const Instance& instance = *chunk.instance;
+  return std::max<std::uint64_t>(instance.turns()[instance.function.chunks[chunk.number].segment],
+                                 instance.callers_turns);
+}
+
 // Whether its sleep saves less than it costs others to wake it, and itself to keep watch. Both are in instructions.
 bool IsBusy(const ChunkState& chunk) {
   constexpr std::uint64_t kLeastTurns = 16;
@@ -161,12 +168,29 @@ bool IsBusy(const ChunkState& chunk) {
   constexpr std::uint64_t kWindowCost = 8;
   const abi::skip::Chunk& described = chunk.instance->function.chunks[chunk.number];
   const Wiring& wiring = WiringOf(chunk);
-  const std::uint64_t turns =
-      std::max<std::uint64_t>(chunk.instance->turns()[described.segment], chunk.instance->callers_turns);
+  const std::uint64_t turns = TurnsOf(chunk);
   const std::uint64_t runs = std::min<std::uint64_t>(chunk.runs, turns);
   const std::uint64_t windows = wiring.watched_inputs.size() + wiring.watched_outputs.size();
   return turns >= kLeastTurns &&
          (turns - runs) * (described.weight + kRunCost) <= (runs * kWakingCost) + (turns * windows * kWindowCost);
+}
+
+// While a plan is made, a busy chunk's flag is kAwake, with kStale if it has anyone to tell of its changes. Its copies
+// must then be renewed when another chunk writes the same bytes.
+bool MustBeTold(const Reader& reader) {
+  return (reader.flag() & kAwake) == 0 || (reader.flag() & reader.bits & kStale) != 0;
+}
+
+// Returns whether it found any more.
+bool FindBusyChunksThatCompare(const Instance& instance) {
+  bool has_found = false;
+  for (const ChunkState& chunk : instance.chunks()) {
+    if (!instance.is_wired || *chunk.flag != kAwake || std::ranges::none_of(WiringOf(chunk).readers, MustBeTold))
+      continue;
+    *chunk.flag |= kStale;
+    has_found = true;
+  }
+  return has_found;
 }
 
 void ChooseLiveWiring(Instance& instance) {
@@ -186,8 +210,7 @@ void ChooseLiveWiring(Instance& instance) {
     std::uint64_t wanted = 0;
     chunk.readers = std::to_address(instance.live_readers.end());
     for (const Reader& reader : wiring.readers) {
-      // A busy chunk's copies must still be renewed when another writes the same bytes.
-      if (reader.flag() == kAwake && (reader.bits & kStale) == 0) continue;
+      if (!MustBeTold(reader)) continue;
       instance.live_readers.push_back(reader);
       wanted |= reader.changes;
     }
@@ -199,6 +222,44 @@ void ChooseLiveWiring(Instance& instance) {
     }
     chunk.outputs_end = std::to_address(instance.live_outputs.end());
   }
+}
+
+void KeepAwake(std::span<Instance* const> instances, auto is_busy) {
+  for (Instance* instance : instances) {
+    if (!instance->is_wired) continue;
+    for (ChunkState& chunk : instance->chunks()) {
+      Wiring& wiring = WiringOf(chunk);
+      wiring.is_busy = is_busy(chunk);
+      const bool watches = !wiring.watched_inputs.empty() || !wiring.watched_outputs.empty();
+      *chunk.flag = chunk.flag_after_run = wiring.is_busy ? kAwake : watches ? kWatching : 0;
+      chunk.waking_events = abi::skip::kChangedArray | (wiring.is_busy ? 0 : abi::skip::kReachedOutside) |
+                            (wiring.uses_exposed_memory && !wiring.is_busy ? abi::skip::kUsedMemory : 0);
+      chunk.needs_care = chunk.is_open || (chunk.flag_after_run == kWatching && !wiring.watched_outputs.empty());
+    }
+  }
+  while (std::ranges::count_if(instances, [](const Instance* one) { return FindBusyChunksThatCompare(*one); }) != 0)
+    continue;
+  for (Instance* instance : instances) {
+    if (instance->is_wired) ChooseLiveWiring(*instance);
+  }
+}
+
+// A few chunks that sleep now and then can keep all the busy ones comparing.
+bool SleepPays(std::span<Instance* const> instances) {
+  constexpr std::uint64_t kComparisonCost = 30;
+  constexpr std::uint64_t kWindowCost = 15;
+  std::uint64_t saving = 0;
+  std::uint64_t cost = 0;
+  for (const Instance* instance : instances) {
+    for (const ChunkState& chunk : instance->chunks()) {
+      const std::uint64_t turns = TurnsOf(chunk);
+      const std::uint64_t runs = WiringOf(chunk).is_busy ? turns : std::min<std::uint64_t>(chunk.runs, turns);
+      const std::uint64_t windows = chunk.outputs_end - chunk.outputs;
+      saving += (turns - runs) * instance->function.chunks[chunk.number].weight;
+      cost += windows == 0 ? 0 : runs * (kComparisonCost + (windows * kWindowCost));
+    }
+  }
+  return saving >= cost;
 }
 
 // A caller tests all its callee's flags with one load.
@@ -251,22 +312,12 @@ void Wire(std::span<Instance* const> instances) {
 
 void Replan(std::span<Instance* const> instances, Plan plan) {
   CountCallersTurns(instances);
-  for (Instance* instance : instances) {
-    if (!instance->is_wired) continue;
-    for (ChunkState& chunk : instance->chunks()) {
-      Wiring& wiring = WiringOf(chunk);
-      wiring.is_busy = plan == Plan::kKeepBusyAwake && IsBusy(chunk);
-      const bool watches = !wiring.watched_inputs.empty() || !wiring.watched_outputs.empty();
-      *chunk.flag = chunk.flag_after_run = wiring.is_busy ? kAwake : watches ? kWatching : 0;
-      chunk.waking_events = abi::skip::kChangedArray | (wiring.is_busy ? 0 : abi::skip::kReachedOutside) |
-                            (wiring.uses_exposed_memory && !wiring.is_busy ? abi::skip::kUsedMemory : 0);
-      chunk.needs_care = chunk.is_open || (chunk.flag_after_run == kWatching && !wiring.watched_outputs.empty());
-      chunk.runs = 0;
-    }
+  KeepAwake(instances, [&](const ChunkState& chunk) { return plan == Plan::kKeepBusyAwake && IsBusy(chunk); });
+  if (plan == Plan::kKeepBusyAwake && !SleepPays(instances))
+    KeepAwake(instances, [](const ChunkState&) { return true; });
+  for (const Instance* instance : instances) {
+    for (ChunkState& chunk : instance->chunks()) chunk.runs = 0;
     std::ranges::fill(instance->turns(), 0);
-  }
-  for (Instance* instance : instances) {
-    if (instance->is_wired) ChooseLiveWiring(*instance);
   }
 }
 
