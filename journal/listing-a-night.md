@@ -39,6 +39,9 @@ On one host, at a load of over 100 on 32 cores; one run each.
 | The longest `ls`; the longest `tests` | | 3.2 s, before the first wrong guess below was mended; 0.49 s |
 | etcd's requests for one `ls`: 60 in a row, less what the cluster asks meanwhile; 12 nodes, 25 jobs | | 18.6 |
 
+With 7 jobs on 8 nodes and 30 people (`make bench-standing`), the slowest of 60 took 0.13 s for `ls` and for `tests`, and 0.06 s for the page. A run with 900 jobs was stopped before it had figures: its 16 nodes took
+about a third of a core each, with over a thousand sleeping tests, and that was more than the shared host could spare.
+
 The reproducer still fails. It counts all of etcd's requests around one `ls`, the cluster's own too: 204, against a limit of 100.
 
 ## Wrong guesses

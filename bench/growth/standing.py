@@ -23,9 +23,13 @@ from harness.processes import wait_until
 from harness.users import add_user, get_page
 
 NAPS = """
+#include <cstdio>
 #include <cstdlib>
 #include <string>
-int main(int, char** argv) { return std::system((std::string("sleep ") + argv[1]).c_str()) != 0; }
+int main(int, char** argv) {
+  std::puts(argv[2]);  // Seeds that all run alike fail.
+  return std::system((std::string("sleep ") + argv[1]).c_str()) != 0;
+}
 """
 USERS = 20
 WINDOW_S = 10

@@ -112,7 +112,8 @@ void CheckUrgentJobs(std::uint32_t nodes, std::uint32_t slots) {
   }
 }
 
-TEST(JobQueue, AnUrgentJobEndsSoonWhileLongTestsHoldEverySlot) { CheckUrgentJobs(80, 4); }
+// It gets no more than its user's share, which here is about 100 slots.
+TEST(JobQueue, AnUrgentJobEndsSoonWhileLongTestsHoldEverySlot) { CheckUrgentJobs(128, 16); }
 TEST(JobQueue, DISABLED_AnUrgentJobEndsSoonOnAThousandNodes) { CheckUrgentJobs(1000, 16); }
 
 TEST(JobQueue, EachUserOfManyGetsTheirShareOfSlotsThatComeFree) {
