@@ -50,3 +50,22 @@ It is a cache. If it is damaged or has expired, the step runs.
 | `{name}` of a test with seeds | The key's value, `add` | With `add-3`, the common `files = { "p.hex" = "{name}.hex" }` could not have seeds |
 | `${name}` and `${seed}` | Left to the shell | `for name in ...; do ... ${name}` would have become `$add` |
 | `before` with `branch_at` | Refused | A boot that had looked for a file would have to refuse each test that `before` then gives one, and most cores load their program at time 0 |
+
+## A real flow
+
+PicoRV32's torture bench, unchanged, with a bug planted in its shifter. `before` is a makefile that runs a generator in Python, clang, lld, llvm-objcopy and the project's `makehex.py`. `after` is
+a model of the instruction set in Python, which reads the bench's text. In two runs of 60 seeds, all 120 verdicts, reasons and programs were those of the same three commands on Linux; 13 failed.
+
+| Processor time, on a host with a load above 100 | |
+|---|---|
+| 60 tests, natively | 18.7 s |
+| The same, as tests with steps | 37.9 s |
+| That makefile as a `command`, and as a `before`; medians of 12 | 0.58 s; 0.57 s |
+| `peek --end`, `blame --end` and `wave` of a test whose steps took over 6 s | 0.1 to 0.2 s each |
+
+So a step costs what a command does, and the factor of two is the kernel's cost of starting six short programs. `replay --task`, and gdb when it is let run to the end, still run `after`.
+
+## Not done
+
+A step takes no checkpoints. A test that a shared boot refuses is still failed, and not run alone from the start: a test's memory would then not begin at its fork's snapshot, which checkpoints and
+`peek` assume. That would also let `before` go with `branch_at`.
