@@ -2,6 +2,7 @@
 #pragma once
 
 #include "compute/schedule/messages.h"
+#include "execute/task/first_touch.h"
 
 namespace tine::schedule {
 
@@ -44,6 +45,8 @@ struct Cost {
   std::uint64_t faulted_bytes = 0;  // What a node with a cold cache would have had to fetch, at least.
   MadeBlobs made;
   DataUse data;
+  std::uint64_t faults = 0;
+  std::uint64_t fresh_bytes = 0;  // Of all the run's attempts on this node, so far. See Counts.
 };
 
 // The scheduler has already forgotten the attempt, and given its slot away.
@@ -61,6 +64,15 @@ struct WakeAttempt {
 struct ParkAttempt {
   std::uint64_t serial = 0;
   bool is_parked = false;
+};
+
+// Follow each of these children to its first touch, and answer with OnScouted. It may give up at any of them.
+struct ScoutChildren {
+  RunId run{};
+  std::uint64_t serial = 0;
+  std::shared_ptr<const ForkSpec> fork;
+  std::vector<std::uint32_t> indexes;
+  Distractions distractions;
 };
 
 struct SendBlob {
@@ -146,6 +158,6 @@ struct ForgetRun {
 
 using Effect = std::variant<Send, StartAttempt, StopAttempt, WakeAttempt, SendBlob, SendSpares, StoreSpares, LoadSaved,
                             LoadPacked, FetchEnded, RootEnded, DoubtLead, Stalled, TakeCheckpoint, CopyCheckpoint,
-                            RemoveCheckpoint, ForgetRun, ParkAttempt>;
+                            RemoveCheckpoint, ForgetRun, ParkAttempt, ScoutChildren>;
 
 }  // namespace tine::schedule

@@ -84,7 +84,8 @@ void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_b
     fork.order = LongestFirst(std::move(forecast), fork.pending, link_.options().task_bytes / link_.options().slots);
   }
   UpdateBacklog(fork);
-  if (family.spec && !fork.unfinished.empty() && !link_.peers().live().empty()) BeginPlacing(fork, fresh_bytes);
+  const bool has_choices = !link_.peers().live().empty() || count >= Scouting::kFewestChildren;
+  if (family.spec && !fork.unfinished.empty() && has_choices) BeginPlacing(fork, fresh_bytes);
 }
 
 void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
@@ -92,8 +93,9 @@ void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
   if (const Fork* before = id.first_child > 0 ? Find(id.parent.Child(id.first_child - 1)) : nullptr) {
     if (!before->unfinished.empty() || !before->ready.empty()) fork.rank = before->rank + 1;
   }
-  fork.placement = std::make_unique<Placement>(link_, lineage_, *fork.family->spec, fork.pending);
+  fork.placement = std::make_unique<Placement>(link_, lineage_, fork.family->spec, fork.pending);
   rounds_.Guide(id.parent, {fork.count, fork.rank}, fresh_bytes, *fork.placement);
+  fork.placement->ScoutIfWorthIt();
   fork.pace.Expect(fork.placement->each());
 }
 
@@ -184,6 +186,7 @@ std::vector<Ending> Forks::Take(const TaskId& parent, const Join& join) {
   Fork& fork = open_.at({parent, join.first_child});
   if (const std::uint32_t end = std::max(join.end, join.ahead.end); end > fork.asked_end) {
     fork.asked_end = end;
+    if (fork.placement) fork.placement->OnJoin(/*wants_all=*/end == fork.count);
     ready_bytes_ -= std::exchange(fork.shed_bytes, 0);
   }
   auto& ready = fork.ready;
@@ -359,12 +362,14 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
       Requeue(task);
       return false;
     }
-    const std::optional<Error> last = RetryOrGiveUp(task, *error, remake);
-    if (last && remake) link_.Abort(last->message, last->code);
-    if (last && due && last->code == ErrorCode::kTaskTooLarge && task.depth() == 1) {
-      given_up_.insert_or_assign(task, *last);
-      return false;
+    std::optional<Error> last;
+    if (error->code == ErrorCode::kTaskTooLarge && error->kind == ErrorKind::kUnavailable) {
+      last = given_up_.OnDiskFilled(task, from, *error);
+      if (!last && from != link_.self()) NoteUnfit(from, ErrorCode::kCannotSpill, {});
     }
+    if (!last) last = RetryOrGiveUp(task, *error, remake);
+    if (last && remake) link_.Abort(last->message, last->code);
+    if (last && due && given_up_.Hold(task, *last)) return false;
     if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
     return last && due;
   }
@@ -423,17 +428,17 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
 
 // The join ends the job, so it waits for as long as any other test can still run.
 void Forks::ReleaseGivenUp() {
-  std::erase_if(given_up_, [&](const auto& entry) {
+  std::map<TaskId, Error>& held = given_up_.held();
+  std::erase_if(held, [&](const auto& entry) {
     const TaskId& task = entry.first;
     const Fork* fork = Find(task);
     return fork == nullptr || !icl::contains(fork->unfinished, fork->IndexOf(task)) ||
            icl::contains(fork->pending, fork->IndexOf(task)) || loans_.contains(task);
   });
-  if (given_up_.empty()) return;
-  const Fork& fork = *Find(given_up_.begin()->first);
-  if (icl::length(fork.unfinished) > given_up_.size() && ready_bytes_ <= link_.options().result_bytes) return;
-  for (const auto& [task, error] : std::exchange(given_up_, {}))
-    MakeReady(*Find(task), Find(task)->IndexOf(task), error);
+  if (held.empty()) return;
+  const Fork& fork = *Find(held.begin()->first);
+  if (icl::length(fork.unfinished) > held.size() && ready_bytes_ <= link_.options().result_bytes) return;
+  for (const auto& [task, error] : std::exchange(held, {})) MakeReady(*Find(task), Find(task)->IndexOf(task), error);
 }
 
 void Forks::ShowLoans(TimelineBuilder& timeline) const {
