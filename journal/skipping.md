@@ -20,6 +20,9 @@ chunk a list of 32-byte lines to compare and of flags to set. No file depends on
 A file that gives no such list, or loses track of a pointer to a whole module, exposes everything. The ways that are left are not code: a join, and gdb. Both add one to an epoch, which wakes everything.
 
 **Keep busy chunks awake.** The runtime counts runs for 1,024 calls, and for the next 32,768 it stops comparing for the sake of chunks whose sleep saved less than it cost. That is only possible because the comparing is in tables.
+If all the sleep saves less than all the comparing costs, every chunk stays awake. That took the night's SoC from 1.44 times the ordinary build to 1.27.
+
+**Ask for the assertion settings once.** Each assertion begins with a call, and so never slept. A function now keeps the answer in a variable. With that, Vortex went from about 0.8 of the ordinary build to 0.7, in runs that were not side by side.
 
 ## What was weighed and not built
 
@@ -54,3 +57,26 @@ So a profile is worth a fifth to a third more. It belongs in `ActivityProfile::O
 - `VL_DEBUG_IF` leaves empty blocks before the load of `vlSymsp`. That value then tied a whole function into one statement, with no sign but the time.
 - A variable whose address went to DPI code was first kept with the chunks' state, which no join merges. It now stays on the stack.
 - Comparing through tables was expected to cost three cycles a line. It costs about eight, because the tables do not fit in the first cache, and on C906 it takes nearly as long as the chunks.
+- The model of the cost promised 0.71 and 0.54 of the ordinary build for VeeR EL2 and C906. They take 1.17 and 0.85. The share of work that runs was right; but idle logic is cheaper for each instruction than busy logic, and comparing is dearer than was counted.
+  Runs that did not share a core differed by up to half, and for a while seemed to confirm the model.
+- Charging a chunk for its own lines when choosing what stays awake changed nothing, on three designs.
+
+## Where it stands
+
+[The manual](../docs/skipping.md#what-it-gains) has the times: 0.72 of Verilator's default build, against a target of 0.40. The prototype had 0.29 to 0.40 on four of these designs, and 0.11 on OpenTitan.
+Part of the gap is the base: here the ordinary Tine build takes 0.8 to 1.0 of the default, where the prototype's host gave 0.53 to 0.77. Part is the tables: the runtime's comparing is 22 to 30% of a run. In OpenTitan five large chunks take 28% of the time, and `memset` another 4%; scratch arrays of over 2 KiB, which cannot sleep, are suspected. That was not traced.
+
+It stays off by default, because a busy design is slower. To try next, in order: find what keeps OpenTitan awake; compare inline, or leave out Verilator's copies of registers when their readers are awake anyway;
+keep the ordinary function beside its chunks, for when all are busy; a profile.
+
+## Verilator's own tests
+
+These were run from outside the repository with `-ftine-skip-audit=1`, by a driver that reads each test's flags and checks that it finishes with status 0. It does not compare logs. It took the tests that simulate, and whose model has logic. It left out
+those that must fail, that use tracing, SystemC, coverage, threads, `--savable` or hierarchy, that are generated, and 60 that import DPI with no source named in their flags.
+
+| Verilator | Passed | Failed under that driver without skipping too | Did not build under it | Wrong, or stopped by the audit |
+|---|---|---|---|---|
+| 5.006 | 552 | 9 | 2 | 0 |
+| 5.052 | 847 | 15 | 3 | 0 |
+
+One found [a crash of the compiler](bugs/H540-a-chunk-without-signals-crashes-the-compiler.md). Ten generated designs agreed with the plain build on both Verilators; CI runs two.

@@ -17,8 +17,8 @@ class SkipFlags {
   Arguments ForClang(const Arguments& others) const;
 
  private:
-  // It makes a large design's tests up to several times faster. It is off until Verilator's own tests have passed
-  // under it. Turn it on for designs without coverage. See journal/skipping.md.
+  // Large designs with idle units took 0.69 to 0.86 of their time with it. It is off because small or busy ones took
+  // 1.11 to 1.28. Turn it on where a timing shows a gain. See journal/skipping.md.
   bool is_on_ = false;
   std::optional<unsigned> audit_period_;
 };
