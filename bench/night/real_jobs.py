@@ -2,20 +2,25 @@
 
 At scale 1 there are 48 lists of about 1,200 tests in all, which take about 15,500 core-seconds natively. Each test boots for 2 to
 6 s, and changes 10 to 100 MB. After that their lengths are lognormal, and the longest takes 300 s: half of a night of ten minutes
-on 32 cores. One job of 60,000 tasks and the 20 data-heavy jobs are kept from jobs.py.
+on 32 cores. One job of 60,000 tasks and the 20 data-heavy jobs are kept from jobs.py. Some of the lists may be of commands: in
+turn, a script that runs Icarus, and the plain build of the same bench.
 """
 
 import dataclasses
 import json
 import math
 import random
+from pathlib import Path
 
 import jobs
+from harness.build import BUILD, REPO
 
 CYCLES_PER_S = 380_000  # Of a plain build. It is a constant, so that every version is timed on the same night.
 LISTS, TESTS, WORK_S, LONGEST_S = 48, 1200, 15_500, 300
 WILD_SHARE, WILD_FACTOR = 0.01, 10
 GIANT_SHARDS = 30
+PLAIN_BENCH = BUILD / "plain/soc"
+ICARUS_SCRIPT, ICARUS_FLOW = REPO / "bench/night/real/icarus", REPO / "tests/linux_commands/flows/vvp"  # Its cycles are about as long.
 
 
 @dataclasses.dataclass
@@ -36,13 +41,19 @@ class TestList:
     megabytes: int
     boot_s: float
     tests: list[Test]
+    command: Path | None = None  # If its tests are commands.
 
     @property
     def arguments(self) -> list[str]:
         return [f"+megabytes={self.megabytes}", f"+boot={round(self.boot_s * CYCLES_PER_S)}"]
 
-    def toml(self, branched: bool) -> str:
-        lines = [f"args = {json.dumps(self.arguments)}", 'pass = "^TEST PASSED"', *['branch_at = "call"'] * branched]
+    def toml(self, branched: bool, image: Path | None = None) -> str:
+        """A list of commands needs the image, and is never branched."""
+        lines = [f"args = {json.dumps(self.arguments)}", 'pass = "^TEST PASSED"']
+        if self.command:
+            lines += [f"command = {json.dumps([str(self.command)])}", f"image = {json.dumps(str(image))}"]
+        elif branched:
+            lines.append('branch_at = "call"')
         for test in self.tests:
             lines += ["[[test]]", f'name = "{test.name}"', f"args = {json.dumps(test.arguments)}"]
         return "\n".join(lines) + "\n"
@@ -76,14 +87,19 @@ def _forking(share: float) -> list[jobs.Job]:
     return giants[: round(share + 0.4)] + traces[: math.ceil(len(traces) * share)]
 
 
-def nights(seed: int, scale: float, width: float) -> tuple[Night, Night]:
-    """Two nights of the same tests and the same work. `scale` is of every length, and `width` of the number of cores."""
+def nights(seed: int, scale: float, width: float, command_share: float = 0) -> tuple[Night, Night]:
+    """Two nights of the same tests and the same work. `scale` is of every length, and `width` of the number of cores.
+
+    `command_share` is of the lists.
+    """
     shape = random.Random(seed)
     users = shape.choices(jobs.USERS, [1 / rank**1.5 for rank in range(1, len(jobs.USERS) + 1)], k=math.ceil(LISTS * width))
     sizes = [shape.lognormvariate(0, 1) for _ in users]
     first, second = [], []
     for number, (user, size) in enumerate(zip(users, sizes)):
         tonight = TestList(f"chip{number}", user, shape.randint(10, 100), shape.uniform(2, 6) * scale, [])
+        if (commands := math.ceil((number + 1) * command_share)) > math.ceil(number * command_share):
+            tonight.command = (PLAIN_BENCH, ICARUS_SCRIPT)[commands % 2]
         before = dataclasses.replace(tonight, tests=[])
         for index in range(math.ceil(TESTS * width * size / sum(sizes))):
             length_s = shape.lognormvariate(math.log(3), 1.5) * scale

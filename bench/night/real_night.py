@@ -1,4 +1,4 @@
-"""The real night: unchanged benches, run from lists, with long and uneven tests. How long until the last job is acknowledged?
+"""The real night: unchanged benches and commands, run from lists, with long and uneven tests. How long until the last job is acknowledged?
 
 Efficiency is the processor time of each test run once natively, over all cores from the first submission to the end. The steps:
 
@@ -107,6 +107,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--slots", type=int, default=2, help="the number of tests follows from nodes times slots")
     parser.add_argument("--seed", type=int, default=1, help="of the tests' lengths, and of the faults")
+    parser.add_argument("--commands", type=float, default=1 / 6, metavar="SHARE", help="of the lists, which are of commands")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="for what later steps need, so that another call can take them")
     options = parser.parse_args()
     if options.faults != "none":
@@ -116,9 +117,9 @@ def main() -> None:
 
     with contextlib.ExitStack() as stack:
         top = options.keep or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="tine-night-")))
-        folder = top.resolve() / f"{options.seed}-{options.scale}-{farm.nodes}x{farm.slots}"
+        folder = top.resolve() / f"{options.seed}-{options.scale}-{farm.nodes}x{farm.slots}-{options.commands:.2f}"
         folder.mkdir(parents=True, exist_ok=True)
-        nights = kept(folder / "nights", lambda: real_jobs.nights(options.seed, options.scale, farm.cores / 32))
+        nights = kept(folder / "nights", lambda: real_jobs.nights(options.seed, options.scale, farm.cores / 32, options.commands))
         for step in options.steps:
             run_step(step, nights, farm, folder)
 

@@ -37,7 +37,8 @@ def answer(folder: Path) -> str:
 
 
 def _commands(night: real_jobs.Night, history: real_jobs.Night | None) -> list[str]:
-    commands = {test.name: [str(BUILD / "plain/soc"), *test_list.arguments, *test.arguments] for test_list, test in night.tests()}
+    commands = {test.name: [str(test_list.command or real_jobs.PLAIN_BENCH), *test_list.arguments, *test.arguments]
+                for test_list, test in night.tests()}
     expected_s = {test.name: test_list.boot_s + test.length_s for test_list, test in (history or night).tests()}
     for number, job in enumerate(night.forking):
         shards = real_jobs.shards(job)

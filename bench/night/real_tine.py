@@ -22,6 +22,7 @@ import real_jobs
 import real_peer
 from harness import build
 from harness.cluster import Cluster, ClusterClient
+from harness.images import libraries_of
 
 Submission = tuple[str, str, list[str]]  # A job's name, its user, and the arguments of `tine run`.
 
@@ -68,13 +69,27 @@ def run_jobs(cluster: ClusterClient, submissions: list[Submission]) -> list[Fini
         return [running[name].result() for name, _, _ in submissions]
 
 
+def _pack_tools(image: Path) -> None:
+    """All that the night's commands need."""
+    programs = ["/bin/sh", str(real_jobs.PLAIN_BENCH), *(f"/usr/bin/{name}" for name in ("cat", "dirname", "iverilog", "rm", "vvp"))]
+    icarus = Path("/usr/lib/x86_64-linux-gnu/ivl")
+    libraries = sorted(libraries_of([*programs, *map(str, icarus.iterdir())]))
+    paths = [*programs, *libraries, str(icarus), str(real_jobs.ICARUS_SCRIPT), str(real_jobs.ICARUS_FLOW)]
+    subprocess.run([str(build.TINE), "image", "-o", str(image), *paths], check=True)
+
+
 def submissions_of(night: real_jobs.Night, branched: bool, folder: Path) -> list[Submission]:
     programs = {"regression": build.BUILD / "examples/regression", "traces": build.compile_program(Path(__file__).with_name("traces.cc"))}
     submissions = []
+    image = folder / "tools.img"
+    if any(test_list.command for test_list in night.lists):
+        _pack_tools(image)
     for test_list in night.lists:
-        file = folder / f"{test_list.name}.toml"
-        file.write_text(test_list.toml(branched))
-        submissions.append((test_list.name, test_list.user, ["--tests", str(file), str(build.BUILD / "examples/soc")]))
+        file = folder / "lists" / test_list.name / "tests.toml"  # The folder of a list of commands is packed.
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(test_list.toml(branched, image))
+        program = [] if test_list.command else [str(build.BUILD / "examples/soc")]
+        submissions.append((test_list.name, test_list.user, ["--tests", str(file), *program]))
     for number, job in enumerate(night.forking):
         submissions.append((f"{job.kind}{number}", job.user, [str(programs[job.program]), "--", *job.arguments]))
     return submissions
