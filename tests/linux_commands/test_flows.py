@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.kernel import CONDA, check_hops, conda_image, end_in, end_of_run, report_of_run, tools_image
-from harness.listed import write_list
+from harness.listed import by_name, write_list
 
 FLOWS = Path(__file__).parent / "flows"
 needs_cocotb = pytest.mark.skipif(not (CONDA / "bin/cocotb-config").exists(),
@@ -35,6 +35,7 @@ def comparable(text):
     ("mixes", "perl children.pl", "alarm\n3"),
     ("mixes", "tclsh server.tcl", "SIGSEGV"),
     ("mixes", "python3 terminal.py", "HALT"),
+    ("mixes", "python3 sockets.py", "19900 through the pipe"),
 ])
 def test_a_flow_prints_what_it_does_natively_and_repeats(flow, command, last_words, tine, tmp_path):
     folder = tmp_path / flow
@@ -67,3 +68,27 @@ def test_seeds_meet_different_interleavings(tine, tmp_path):
     subprocess.run(["./build.sh"], cwd=folder, check=True)
     ran = tine.run("--tests", write_list(folder, {"t": {"seeds": 6}}, image=str(tools_image()), command=["./bench"]))
     assert ran.code == 0 and len({ran.files[f"t-{seed}/stdout.log"].split()[2] for seed in range(1, 7)}) > 3, ran
+
+
+FAILING = {
+    "icarus": ({"tb.v": 'module tb; int s; initial if ($value$plusargs("s=%d", s)) $error("sum is %0d", s); endmodule'},
+               "iverilog -g2012 tb.v && vvp a.out +s={seed}", "ERROR: tb.v:1: sum is"),
+    "ghdl": ({"tb.vhd": 'entity tb is generic (s : integer := 0); end; architecture a of tb is begin '
+                        'assert false report "sum is " & integer\'image(s); end;'},
+             "ghdl -a tb.vhd && ghdl -r tb -gs={seed}", "(assertion error): sum is"),
+    "cocotb": ({"acc_bench.py": "import cocotb\n@cocotb.test()\nasync def sums(dut):\n    assert False\n"},
+               "make SIM=icarus S={seed} || true", "acc_bench.sums"),
+}
+
+
+@pytest.mark.parametrize("simulator", ["icarus", "ghdl", pytest.param("cocotb", marks=needs_cocotb)])
+def test_a_simulators_own_error_fails_each_seed_and_is_one_group(simulator, tine, tmp_path):
+    files, command, words = FAILING[simulator]
+    folder = shutil.copytree(FLOWS / "cocotb", tmp_path / "bench")
+    for name, text in files.items():
+        (folder / name).write_text(text)
+    images, path = ([tools_image(), conda_image()], f"{CONDA}/bin:/usr/bin") if simulator == "cocotb" else ([tools_image()], "/usr/bin")
+    ran = tine.run("--tests", write_list(folder, {"t": {"seeds": 2}}, image=list(map(str, images)), command=command, env={"PATH": path}))
+    tests = by_name(tine, ran.result["run"]).values()
+    assert all(test["verdict"] == "failed" and words in test["reason"] and "exit with" not in test["reason"] for test in tests), tests
+    assert len(re.findall(r"^2 .*failed: .*" + re.escape(words), ran.stderr, re.MULTILINE)) == 1, ran.stderr
