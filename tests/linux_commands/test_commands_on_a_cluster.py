@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.disks import can_mount
 from harness.images import image_of, shell_image
 from harness.kernel import tools_image
 from harness.listed import by_name, verdicts, write_list
@@ -121,3 +122,13 @@ def test_a_command_with_a_long_file_gives_up_its_slot_and_goes_on_later_where_it
     cluster.check("cancel", other)
     check_timed_out_as_if_undisturbed(cluster, run, tine, folder, timeout=8)
     assert moments(cluster, SAVED) & moments(cluster, RESUMED), cluster.node_logs()
+
+
+@pytest.mark.cluster
+@pytest.mark.skipif(not can_mount(), reason="it needs mount namespaces")
+def test_long_files_that_are_not_delivered_leave_the_disk(cluster_on_disks, folder):
+    cluster = cluster_on_disks(["512m"])
+    command = "head -c 1000000 /dev/urandom >part; for i in $(seq 170); do cat part; done >wave"
+    ran = cluster.run("--tests", write_list(folder, {"t": {"seeds": 6}}, image=str(image_of("cat", "cksum", "head", "seq")),
+                                            command=command, outputs=["none"]))
+    assert ran.code == 0, ran

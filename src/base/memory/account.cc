@@ -33,7 +33,8 @@ Result<> Account::Check() const {
                 budget_.limit_bytes() >> 20);
   }
   return Fail(ErrorKind::kAbort,
-              "keeping track of the job (its forks, steps, text, files, logged calls and written blocks) takes too "
+              "keeping track of the job (its forks, steps, text, files, logged calls, written blocks and running "
+              "commands) takes too "
               "much of a node's {} MiB; use fewer or larger tasks, or raise --memory",
               budget_.limit_bytes() >> 20);
 }

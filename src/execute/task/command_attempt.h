@@ -51,7 +51,7 @@ class CommandAttempt final : private CommandHost {
   OutFiles files_;
   Transcriber transcriber_{blobs_, host_};
   TestPart test_{context_, id_, files_, transcriber_};
-  CommandFiles long_files_{files_, context_.cache.spool()};
+  CommandFiles long_files_{files_, blobs_, host_};
   CommandCheckpoints* checkpoints_ = nullptr;
 
   std::shared_ptr<const Bytes> kernel_;

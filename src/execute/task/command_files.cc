@@ -10,9 +10,7 @@ std::string NameOf(std::uint64_t file) { return fmt::format("/long/{}", file); }
 }  // namespace
 
 Result<> CommandFiles::Write(std::uint64_t file, std::uint64_t offset, ByteView bytes) {
-  DraftFile& draft = *TRY(files_.Make(NameOf(file), offset + bytes.size()));
-  draft.set_spool(spool_);  // It is likely to become an output.
-  return draft.Write(offset, bytes);
+  return TRY(files_.Make(NameOf(file), offset + bytes.size()))->Write(offset, bytes);
 }
 
 Result<> CommandFiles::Read(std::uint64_t file, std::uint64_t offset, MutableByteView bytes) {
@@ -28,7 +26,10 @@ Result<> CommandFiles::Read(std::uint64_t file, std::uint64_t offset, MutableByt
   return {};
 }
 
+// Every test of a night may write gigabytes that are not delivered, so they must not stay until the run ends.
 Result<> CommandFiles::Remove(std::uint64_t file) {
+  if (!TRY(files_.Size(NameOf(file)))) return {};
+  host_.RetireOwn(TRY(FileReader(blobs_, TRY(files_.Seal(NameOf(file))), blobs_.task()).ListBlobs()));
   TRY(files_.Remove(NameOf(file)));
   return {};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "execute/command/command.h"
+#include "execute/task/host.h"
 #include "execute/task/out_files.h"
 
 namespace tine {
@@ -8,8 +9,7 @@ namespace tine {
 // A command's long files, as scratch files that it cannot name. So they go where a bench's do, and into checkpoints.
 class CommandFiles final : public LongFiles {
  public:
-  // `spool` may be null.
-  CommandFiles(OutFiles& files, Spool* spool) : files_(files), spool_(spool) {}
+  CommandFiles(OutFiles& files, TaskBlobs& blobs, TaskHost& host) : files_(files), blobs_(blobs), host_(host) {}
 
   Result<> Write(std::uint64_t file, std::uint64_t offset, ByteView bytes) override;
   Result<> Read(std::uint64_t file, std::uint64_t offset, MutableByteView bytes) override;
@@ -18,7 +18,8 @@ class CommandFiles final : public LongFiles {
 
  private:
   OutFiles& files_;
-  Spool* const spool_;
+  TaskBlobs& blobs_;
+  TaskHost& host_;
 };
 
 }  // namespace tine

@@ -12,7 +12,7 @@ namespace {
 using abi::command::kMostFileBytes;
 using abi::command::kPieceBytes;
 
-constexpr std::size_t kMostWaiting = 64 * kMiB / kPieceBytes;
+constexpr std::size_t kMostWaiting = 16 * kMiB / kPieceBytes;
 // A piece that has come back so often stays. So a file that is used at random costs memory, and not time.
 constexpr int kMostFetches = 4;
 
