@@ -9,12 +9,15 @@ All figures are from an AMD host whose load was two to three times its cores.
 
 ## Long files
 
-The kernel keeps the last 64 MiB of whole pieces of 256 KiB in the shared file, and asks the node to store the oldest. The node writes it to a scratch file of `OutFiles`, and punches a hole. So the pieces
-spill, spool and enter checkpoints by the code that a bench's files use, and a long output is renamed at the end, not copied. A file of 5 GB peaked at 65 MiB of shared memory, and the node at 101 MiB.
+The kernel keeps the last 16 MiB of whole pieces of 256 KiB in the shared file, and asks the node to store the oldest. The node writes it to a scratch file of `OutFiles`, and punches a hole. So the pieces
+spill and enter checkpoints by the code that a bench's files use, and a long output is renamed at the end, not copied. The blobs of a file that is removed, or not delivered, are retired at once.
+
+The first version kept 64 MiB, which a node of 128 MiB could not afford. It also sent pieces to the spool, which gives nothing back until the run ends.
+With no cluster and `--memory 512M`, a file of 5 GB peaks at 17 MiB of shared memory. That run took 66 s of processor time, against 31 s with the spool at a lower load, and 3.8 s natively: one run of each.
 
 | Option | Why not |
 |---|---|
-| Send each write to the node past 1 MiB, as first designed | Every read of such a file is then a round trip, and a linker's files are mostly over 1 MiB. With a budget for the whole test, flows that write under 64 MiB never ask |
+| Send each write to the node past 1 MiB, as first designed | Every read of such a file is then a round trip, and a linker's files are mostly over 1 MiB. With a budget for the whole test, flows that write under 16 MiB never ask |
 | Put the shared file on the disk | Mappings would work unchanged, but the kernel's heap and every pipe would be written back, and no disk has files of 2^62 bytes |
 | Store without waiting for the node | The kernel could free a slot and use it again before the node had punched its hole |
 | Always evict | A database that is read at random would move 256 KiB for each read. A piece that has come back four times now stays, which bounds the copying at four times the file |
@@ -36,6 +39,14 @@ All of the kernel's state is in the shared file between two rounds of its main l
 Each of the thirteen flows in `tests/linux_commands` has one digest of its calls, files and memory when it goes on from at least ten checkpoints at random times, each in new processes and with empty images.
 
 A wrong guess: the first test of a lost node gave its command a file of 70 MB, and waited 12 s for a checkpoint. The pace keeps their cost under 1%, so the first was due after 47 s.
+
+## Memory
+
+A command's memory was charged to its run like any bookkeeping. That had two effects which we had not foreseen.
+
+- Six tests of 150 MB aborted their run on a node of 1 GiB, though each fitted alone. A charge was no part of the attempt's stake, so the budget saw no test that it could stop. Now it is, and they pass in turn.
+- A run that holds a quarter of a node joins its children one by one, to bound their results. Commands and their images passed that mark at once. The held attempt gave up its slot, but only its thread
+  waited: the command ran on, unmeasured. That rule now leaves out what commands hold, and a command waits for its turn before it starts.
 
 ## Large images
 

@@ -296,6 +296,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H472](H472-drain-takes-a-hung-members-ports.md) | Drain gave away the ports of a hung member that had been replaced | fixed |
 | [H473](H473-up-believes-nodes-with-old-seats.md) | `cluster up` called for `recover` on the word of nodes with old seats | fixed |
 | [H480](H480-an-audits-first-page-swelled-a-node.md) | The first page of an audit swelled a node | fixed |
+| [H500](H500-commands-that-fit-in-turn-abort-their-run.md) | Commands that fit only in turn abort their run | fixed |
+| [H501](H501-undelivered-long-files-fill-the-disk.md) | A command's undelivered long files fill its node's disk | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

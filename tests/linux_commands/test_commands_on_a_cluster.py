@@ -13,6 +13,8 @@ from harness.images import image_of, shell_image
 from harness.kernel import tools_image
 from harness.listed import by_name, verdicts, write_list
 from harness.processes import cpu_seconds_below, wait_until
+from releases.frozen import cluster_in_own_network
+from releases.test_frozen_data import thaw
 
 SAVED = r"is saved after (\S+) s of work, since another has its slot"
 RESUMED = r"goes on from its checkpoint on \w+, after (\S+) s of work"
@@ -132,3 +134,14 @@ def test_long_files_that_are_not_delivered_leave_the_disk(cluster_on_disks, fold
     ran = cluster.run("--tests", write_list(folder, {"t": {"seeds": 6}}, image=str(image_of("cat", "cksum", "head", "seq")),
                                             command=command, outputs=["none"]))
     assert ran.code == 0, ran
+
+
+@pytest.mark.cluster
+def test_a_cluster_takes_commands_only_once_its_upgrade_is_finished(folder, tmp_path):
+    job = "--tests", write_list(folder, {"t": {}}, image=str(shell_image()), command="true")
+    thaw("d6533750", "cluster", tmp_path / "c")
+    with cluster_in_own_network(tmp_path / "c") as cluster:
+        refused = cluster.up(3).run(*job)
+        assert refused.code == 2 and "commands need level 10, and the cluster is at level 9" in refused.stderr, refused
+        cluster.check("cluster", "finish-upgrade")
+        cluster.check("run", *job)

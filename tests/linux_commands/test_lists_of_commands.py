@@ -1,9 +1,11 @@
 """A command shares all of a bench's path: the list's keys, verdicts, files, timeouts, replay and export."""
 
+import json
 import os
 import random
 import shutil
 import subprocess
+from urllib.request import urlopen
 
 import pytest
 
@@ -12,6 +14,7 @@ from harness.command import Tine
 from harness.images import image_of, shell_image
 from harness.kernel import tools_image
 from harness.listed import SUBJECT, by_name, verdicts, write_list
+from harness.processes import wait_until
 
 
 @pytest.fixture
@@ -258,6 +261,25 @@ def test_looking_inside_a_command_is_refused_by_name(words, tine, folder):
     run = run_list(tine, folder, {"t": {}}, command="exit 1").result["run"]
     refused = tine(words[0], run, "--task", "t", *words[1:], cwd=folder)
     assert refused.code == 2 and "is a command" in refused.stderr, refused
+
+
+def test_reports_offer_gdb_for_a_bench_and_not_for_a_command(tine, folder, compile_program, tmp_path):
+    def get(path):
+        with urlopen(f"{address}/api/{path}") as reply:
+            return json.load(reply)
+
+    ran = run_list(tine, folder, {"command": {"command": "exit 1"}, "bench": ["exit=1"]}, "--junit", tmp_path / "junit.xml",
+                   compile_program(SUBJECT))
+    run, junit = ran.result["run"], (tmp_path / "junit.xml").read_text()
+    assert "tine debug" not in ran.stderr and f"tine logs {run} --task command" in junit and f"tine debug {run} --task bench" in junit
+    (listed,) = json.loads(tine.check("ls", "--json"))
+    assert listed["first_error"]["replay"] and listed["first_error"]["debug"] is None, listed
+
+    page = tine.start("dashboard", env={"BROWSER": "true"})
+    address = wait_until(lambda: page.text_so_far().strip().rstrip("/"), "the address is printed")
+    groups = get(f"run/{run}")["tests"]["groups"]
+    assert {test["name"]: test["verb"] for group in groups for test in group["tests"]} == {"command": "logs", "bench": "debug"}
+    assert ["debug" in get(f"test/{run}/{task}")["verbs"] for task in ("0.0", "0.1")] == [False, True]
 
 
 def test_a_list_has_one_answer_on_any_nodes(tine, folder):

@@ -61,8 +61,16 @@ def test_a_waveform_may_be_longer_than_the_nodes_memory(tine, folder, tmp_path):
 def test_too_much_memory_is_never_the_tests_failure(tine, folder):
     hog = ["python3", "-Sc", "held = b'x' * (400 << 20)\nwhile True: pass"]
     ran = tine.run("--tests", write_list(folder, {"t": {}}, image=str(tools_image()), command=hog), "--memory", "256M")
-    assert ran.result["status"] == "aborted" and "memory" in ran.result["reason"], ran
+    assert ran.result["status"] == "aborted", ran
+    assert "test t was given up: its processes and files take too much" in ran.result["reason"], ran
     assert verdicts(tine, ran.result["run"]) == {"t": "unfinished"}
+
+
+def test_commands_that_fit_only_in_turn_all_pass(tine, folder):
+    hog = ["python3", "-Sc", "held = b'x' * (150 << 20)\nfor _ in range(10_000_000): pass"]
+    listed = write_list(folder, {"t": {"seeds": 4}}, image=str(tools_image()), command=hog)
+    ran = tine.run("--tests", listed, "--memory", "512M", "--slots", 4)
+    assert ran.code == 0, ran
 
 
 def test_an_image_is_hashed_again_only_when_it_has_changed(tine, folder, tmp_path):

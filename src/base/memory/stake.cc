@@ -26,8 +26,8 @@ Result<> Stake::Check() const {
   const State state = state_.load(std::memory_order_relaxed);
   if (state == State::kGoing) return {};
   if (state == State::kTooLarge) {
-    return Fail(ErrorKind::kAbort, ErrorCode::kTaskTooLarge,
-                "keeping track of what it has written takes too much of a node's {} MiB; raise --memory",
+    return Fail(ErrorKind::kAbort, ErrorCode::kTaskTooLarge, "{} too much of a node's {} MiB; raise --memory",
+                has_had_added_ ? "its processes and files take" : "keeping track of what it has written takes",
                 account_.budget().limit_bytes() >> 20);
   }
   return Fail(ErrorKind::kUnavailable, state == State::kCrowdedByOwnRun ? ErrorCode::kGaveWay : ErrorCode::kCrowdedOut,
@@ -36,5 +36,11 @@ Result<> Stake::Check() const {
 }
 
 Result<> Stake::CheckCurrent() { return current != nullptr ? current->Check() : Result<>(); }
+
+void Stake::AddToCurrent(std::int64_t size_bytes) {
+  if (current == nullptr) return;
+  current->added_bytes_ += size_bytes;
+  current->has_had_added_ = true;
+}
 
 }  // namespace tine

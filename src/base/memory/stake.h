@@ -21,18 +21,22 @@ class Stake {
   Result<> Check() const;
   // Checks this thread's stake, if it has one.
   static Result<> CheckCurrent();
+  // For the processes of a command, which are charged to its run but not allocated. Likewise.
+  static void AddToCurrent(std::int64_t size_bytes);
 
  private:
   friend MemoryBudget;
   enum class State : std::uint8_t { kGoing, kTooLarge, kCrowdedByOwnRun, kCrowdedByOtherRuns };
 
-  std::int64_t bytes() const { return thread_bytes_ - bytes_at_start_; }
+  std::int64_t bytes() const { return thread_bytes_ - bytes_at_start_ + added_bytes_; }
 
   Account& account_;
   const std::function<void()> stop_;
   Stake* const outer_;
   const std::atomic<std::int64_t>& thread_bytes_ = ledger::BytesOfThisThread();
   const std::int64_t bytes_at_start_ = thread_bytes_;
+  std::atomic<std::int64_t> added_bytes_ = 0;
+  bool has_had_added_ = false;
   std::atomic<State> state_ = State::kGoing;
   std::chrono::steady_clock::time_point stopped_at_;  // Under the budget's lock.
 };

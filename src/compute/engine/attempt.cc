@@ -11,6 +11,7 @@
 #include "compute/engine/save_task.h"
 #include "compute/engine/saved_answers.h"
 #include "compute/engine/site_folds.h"
+#include "execute/task/shared_images.h"
 #include "execute/task/shared_test_list.h"
 #include "runs/run/run_id.h"
 
@@ -354,7 +355,8 @@ bool Attempt::IsRunShort() {
   const MemoryBudget& budget = account.budget();
   const bool is_crowded = budget.pressure() != MemoryBudget::Pressure::kNone || budget.MayFragment();
   const std::uint64_t share = is_crowded ? kShareOfMemoryNeverAborted : kShareOfMemoryForLookingAhead;
-  if (std::cmp_greater(account.bytes(), budget.limit_bytes() / share)) return true;
+  const std::int64_t bytes = account.bytes() - site_->context->images->commands_bytes();
+  if (std::cmp_greater(bytes, budget.limit_bytes() / share)) return true;
   if (site_->logged_bytes > budget.limit_bytes() / kShareOfMemoryForLog / driver_.node_count()) return true;
   return turns_++ % kTurnsBetweenLooksAtDisk == 0 && site_->cache->IsCramped();
 }

@@ -5,7 +5,6 @@
 #include "execute/command/command_run.h"
 #include "execute/command/image_index.h"
 #include "execute/task/command_line.h"
-#include "execute/task/shared_images.h"
 #include "execute/task/task_fault.h"
 
 namespace tine {
@@ -94,6 +93,7 @@ Result<> CommandAttempt::AddImages(CommandSpec& spec) {
 }
 
 Result<CommandOutcome> CommandAttempt::RunToEnd(CommandSpec spec, const std::stop_token& stop) try {
+  TRY(host_.AwaitTurn());  // While this thread waits later, the command runs on and is not measured.
   CommandRun run(std::move(spec), *this);
   const std::stop_callback interrupt(stop, [&] { run.Stop(); });
   CommandOutcome outcome = TRY(run.Run());
@@ -177,8 +177,7 @@ Result<> CommandAttempt::AddToOutput(ByteView bytes) {
 Result<> CommandAttempt::Observe(const CommandUsage& usage) {
   usage_ = usage;
   memory_.Resize(usage.memory_bytes + (files_memory_ ? files_memory_->loaded_bytes() : 0));
-  TRY(MakeRoom());
-  return host_.AwaitTurn();
+  return MakeRoom();
 }
 
 Result<> CommandAttempt::WhilePaused(PausedCommand& command) {

@@ -4,6 +4,7 @@
 #include "execute/task/command_checkpoints.h"
 #include "execute/task/command_files.h"
 #include "execute/task/files_image.h"
+#include "execute/task/shared_images.h"
 #include "execute/task/test_part.h"
 
 namespace tine {
@@ -62,7 +63,7 @@ class CommandAttempt final : private CommandHost {
   CommandUsage usage_;
   std::chrono::nanoseconds earlier_time_{};
   std::uint64_t loaded_bytes_ = 0;
-  ledger::Charge memory_{ledger::CurrentTag()};
+  SharedImages::RunningCharge memory_{*context_.images};
 };
 
 }  // namespace tine

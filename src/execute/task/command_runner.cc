@@ -24,6 +24,7 @@ Result<TaskResult> CommandRunner::Run(const TaskSpec& task, TaskHost& host, cons
   CommandAttempt attempt(context_, task, blobs_, host);
   CommandCheckpoints checkpoints(context_, task, blobs_, host, from);
   Result<TaskResult> result = attempt.Run(stop, &checkpoints);
+  if (result) result->test->is_command = true;
   processor_time_ += attempt.own_processor_time();
   peak_bytes_ = attempt.usage().peak_memory_bytes;
   faulted_bytes_ = attempt.loaded_bytes();

@@ -41,8 +41,9 @@ struct TestEnd {
   std::chrono::nanoseconds cpu_time{};  // It differs between attempts.
   bool is_waived = false;               // See waivers.h.
   bool is_repeat = false;               // It has several seeds, and nothing that they could have changed.
+  bool is_command = false;
   TINE_FIELDS(timed_out, cpu_time)
-  TINE_ADDED_FIELDS(is_waived, is_repeat)
+  TINE_ADDED_FIELDS(is_waived, is_repeat, is_command)
 };
 
 struct Step {

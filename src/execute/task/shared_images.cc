@@ -1,5 +1,6 @@
 #include "execute/task/shared_images.h"
 
+#include "base/memory/stake.h"
 #include "execute/task/runner.h"
 
 namespace tine {
@@ -22,6 +23,15 @@ void SharedImages::Recount() {
   for (const auto& [image, memory] : images_) bytes += memory->loaded_bytes();
   if (!charge_) charge_.emplace(ledger::CurrentTag());
   charge_->Resize(bytes);
+  commands_bytes_ += static_cast<std::int64_t>(bytes - std::exchange(loaded_bytes_, bytes));
+}
+
+void SharedImages::RunningCharge::Resize(std::uint64_t size_bytes) {
+  const auto growth = static_cast<std::int64_t>(size_bytes - std::exchange(size_bytes_, size_bytes));
+  if (growth == 0) return;
+  Stake::AddToCurrent(growth);
+  images_.commands_bytes_ += growth;
+  charge_.Resize(size_bytes);
 }
 
 }  // namespace tine

@@ -24,7 +24,7 @@ Cause FindCulprit(std::string_view reason, const std::vector<Step>& steps) {
       std::ranges::find_if(steps, [](const Step& step) { return step.failure && step.test && !step.test->is_waived; });
   if (first == steps.end())
     first = std::ranges::find_if(steps, [](const Step& step) { return step.failure.has_value(); });
-  return first == steps.end() ? cause : Cause{first->task, *first->failure};
+  return first == steps.end() ? cause : Cause{first->task, *first->failure, first->test && first->test->is_command};
 }
 
 Result<std::string> FindSimulatorError(const TaskId& task, const std::vector<TextPiece>& text, BlobSource& source) {

@@ -50,8 +50,9 @@ struct RunStats {
 struct Cause {
   TaskId task;  // Empty if no task is to blame.
   std::string reason;
+  bool is_command = false;  // Which `tine debug` refuses.
   TINE_FIELDS(task, reason)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(is_command)
 };
 
 // What a list of runs shows of one's record.

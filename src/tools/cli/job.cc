@@ -81,6 +81,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto live_files = TRY(ParseLiveFiles(flags.live));
   std::optional<ListFile> list;
   if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
+  if (list && list->HasCommands()) TRY(saved_runs.CheckRunsCommands());
   Job job;
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
   if (flags.tests) job.source_paths_.push_back(*flags.tests);

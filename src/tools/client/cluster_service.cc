@@ -255,6 +255,17 @@ class ClusterService : public RunService {
   RunId NewId() const override { return MarkIfRefused(NewRunId(identity_.value_or(Hash()))); }
   RunId IdAfter(RunId taken) const override { return MarkIfRefused(FirstIdOfCopy(taken)); }
 
+  // A level never falls, so a folder that has it need not ask.
+  Result<> CheckRunsCommands() override {
+    if (link_.config().cluster.level >= kLevelOfCommands) return {};
+    const Level level = TRY(link_.Call(ReadConfig())).level;
+    if (level >= kLevelOfCommands) return {};
+    return Fail(ErrorKind::kBadInput,
+                "commands need level {}, and the cluster is at level {}; upgrade every node, and run `tine cluster "
+                "finish-upgrade`",
+                std::to_underlying(kLevelOfCommands), std::to_underlying(level));
+  }
+
   Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) override {
     return StoreAll(spec, {&file, 1}, source);
   }

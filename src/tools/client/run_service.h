@@ -58,6 +58,9 @@ class RunService {
   // The same, but not random: the next id for an import to try, if it cannot have `taken`.
   virtual RunId IdAfter(RunId taken) const { return IdOfCopy(taken); }
 
+  // kBadInput if it is a cluster that is not yet at the level of commands.
+  virtual Result<> CheckRunsCommands() { return {}; }
+
   // Makes sure that the service has one of `spec.Files()`, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.
   virtual Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) = 0;

@@ -53,6 +53,7 @@ Json GroupsJson(std::span<const TestGroup> groups) {
       tests.push_back({{"name", test->label()},
                        {"task", test->task.ToString()},
                        {"word", test->task_word()},
+                       {"verb", test->verb_to_look()},
                        {"seed", test->seed ? Json(*test->seed) : Json()},
                        {"new", test->is_new()}});
     }

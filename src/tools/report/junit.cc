@@ -116,7 +116,8 @@ void WriteVerdict(std::ostream& xml, const TestCase& test, const Signatures& sig
                    {"new", test.novelty == Novelty::kUnknown ? "" : fmt::to_string(test.is_new())},
                    {"unneeded_waiver", test.unneeded_waiver}});
   if (test.is_green()) return;
-  const std::string advice = XmlText("to look: tine debug " + where, /*is_attribute=*/false);
+  const std::string advice =
+      XmlText(fmt::format("to look: tine {} {}", test.verb_to_look(), where), /*is_attribute=*/false);
   if (test.waived) {
     xml << fmt::format("      <skipped message=\"waived: {}\">{}\n{}</skipped>\n", XmlText(test.waived->reason),
                        XmlText(test.waived->failure, /*is_attribute=*/false), advice);

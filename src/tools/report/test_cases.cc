@@ -165,6 +165,7 @@ Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
     test.waivers = waivers[listed.setup];
     test.is_numbered =
         list.setups[listed.setup].has_several_seeds || test.name.ends_with(fmt::format("-{}", listed.seed));
+    test.is_command = list.setups[listed.setup].command.has_value();
     test.timed_out = outcome.verdict == kTimeout;
     test.is_pending = outcome.verdict == kUnfinished && !IsFinished(record.status);
     if (outcome.verdict != kUnfinished) test.cpu_time = outcome.cpu_time;

@@ -37,6 +37,7 @@ struct TestCase {
   bool shares_name = false;
   std::optional<std::uint32_t> seed;
   bool is_numbered = false;  // Its name ends in a number that its section's `seeds` gave it.
+  bool is_command = false;
   std::optional<std::chrono::nanoseconds> cpu_time;
   bool timed_out = false;
   bool is_left_over = false;       // The run was aborted before its join, so it has no step to replay.
@@ -65,6 +66,8 @@ struct TestCase {
   std::string_view section() const;
   // Its name, or else its id.
   std::string label() const;
+  // Of the `tine` command by which to look into it, once its run has ended.
+  const char* verb_to_look() const { return is_command ? "logs" : "debug"; }
   // What to give --task, as a word for the shell.
   std::string task_word() const;
 };

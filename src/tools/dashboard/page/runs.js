@@ -24,7 +24,7 @@ const GROUP_COLUMNS = [
   name('wide'),
   ['Failed tasks', (run) => count(run.failed_tasks), 'number'],
   ['Replay', (run) => command(run.first_error.replay)],
-  ['Debug', (run) => command(run.first_error.debug)],
+  ['Debug', (run) => command(run.first_error.debug ?? run.first_error.replay)],
 ];
 const QUEUE_COLUMNS = [
   RUN,
