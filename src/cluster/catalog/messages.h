@@ -12,6 +12,7 @@
 #include "cluster/catalog/ownership.h"
 #include "cluster/catalog/pack_ledger.h"
 #include "cluster/catalog/run_entry.h"
+#include "cluster/catalog/transient_messages.h"
 #include "cluster/catalog/weight_table.h"
 #include "cluster/config/config.h"
 #include "cluster/etcd/survivor.h"
@@ -721,6 +722,14 @@ struct AssignRuns {
   bool Valid() const { return owners.size() <= kMaxRuns; }
 };
 
+// For a settled run. Anybody who may read it may ask.
+struct SaveDiagnosis {
+  using Reply = Done;
+  RunId run{};
+  Diagnosis diagnosis;
+  TINE_FIELDS(run, diagnosis)
+};
+
 // Of every user, for the administrator and the members of this group; and otherwise the user's own.
 struct ShowUsage {
   static constexpr const char* kGroup = "metrics";
@@ -735,10 +744,10 @@ struct ShowUsage {
   TINE_FIELDS()
 };
 
-using UserRequest =
-    std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
-                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate,
-                 ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval, NoteRetention,
-                 ChangeConfig, ListUnheard, AssignRuns, ShowUsage>;
+using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
+                                 ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
+                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom,
+                                 SearchForRun, SpreadRemoval, NoteRetention, ChangeConfig, ListUnheard, AssignRuns,
+                                 ShowUsage, ReportTransient, FindHolders, ListTransients, SaveDiagnosis>;
 
 }  // namespace tine

@@ -63,11 +63,6 @@ std::string DefaultNameOf(const JobFlags& flags) {
   return list.parent_path().filename() / list.stem();
 }
 
-std::string UserName() {
-  const passwd* user = getpwuid(geteuid());
-  return user != nullptr ? user->pw_name : std::to_string(geteuid());
-}
-
 // Small enough that a reader of JSON, for which every number is a double, gets it right.
 std::uint64_t FreshSeed() {
   std::random_device entropy;
@@ -75,6 +70,11 @@ std::uint64_t FreshSeed() {
 }
 
 }  // namespace
+
+std::string UserName() {
+  const passwd* user = getpwuid(geteuid());
+  return user != nullptr ? user->pw_name : std::to_string(geteuid());
+}
 
 Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto inputs = TRY(ListInputs(flags.inputs));
@@ -84,7 +84,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (list && list->HasCommands()) TRY(saved_runs.CheckRunsCommands());
   Job job;
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
-  if (flags.tests) job.source_paths_.push_back(*flags.tests);
+  if (list) std::ranges::transform(list->sources, std::back_inserter(job.source_paths_), &ListFile::Source::path);
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? DefaultNameOf(flags) : flags.name;
   spec.night = flags.night;
@@ -132,10 +132,9 @@ Result<> Job::Store(RunService& service, bool attended) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
   }
   spec_.attended = attended;
-  if (IsReplay(spec_) && spec_.trail_bytes == 0) {
-    return Fail(ErrorKind::kBadInput,
-                "{} is the name of `tine replay`'s own run, which is not kept; give another --name",
-                Quoted(spec_.name));
+  if ((IsReplay(spec_) || IsTrial(spec_)) && spec_.trail_bytes == 0) {
+    return Fail(ErrorKind::kBadInput, "{} is the name of `tine {}`'s own run, which is not kept; give another --name",
+                Quoted(spec_.name), IsTrial(spec_) ? "why" : "replay");
   }
   TRY(service.StoreAll(spec_, user_files_.refs(), user_files_));
   for (const auto& [file, source] : other_files_) TRY(service.Store(spec_, file, *source));
@@ -167,18 +166,26 @@ Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& l
 }
 
 Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs) {
-  TestChoice choice{.globs = flags.only};
+  if (flags.seed_multiplier && !(*flags.seed_multiplier > 0)) {
+    return Fail(ErrorKind::kBadInput, "--seed-multiplier must be more than 0, such as 0.1 or 5");
+  }
+  TestChoice choice{.globs = flags.only, .tags = flags.tags};
   std::vector<std::string> words;
   if (flags.failed_in) {
     choice.failed = TRY(TakeFailuresFrom(saved_runs, flags));
     words.push_back("--failed-in " + *flags.failed_in);
   }
   choice.seeds = std::move(repeated_seeds_);
+  choice.seed_multiplier = flags.seed_multiplier.value_or(repeated_multiplier_.value_or(1));
   for (const std::string& glob : flags.only) words.push_back("--only " + glob);
+  for (const std::string& tag : flags.tags) words.push_back("--tag " + tag);
+  if (choice.seed_multiplier < 1) words.push_back(fmt::format("--seed-multiplier {}", choice.seed_multiplier));
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
   // --env covers the top's, and a test's own covers both.
-  for (const auto& [name, value] : spec_.job.environment) file.top.setup.environment.erase(name);
+  for (ListFile::Section& top : file.tops) {
+    for (const auto& [name, value] : spec_.job.environment) top.setup.environment.erase(name);
+  }
   const TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs,
                                         std::bind_front(&Job::AddFile, this), images_.emplace(flags.destinations)));
   spec_.test_count = list.tests.size();
@@ -204,6 +211,7 @@ Result<> Job::Repeat(RunService& saved_runs, const Manifest& other) {
   if (!other.spec.job.tests) return {};
   const TestList list = TRY(ReadTestList(other.spec.job, *TRY(saved_runs.OpenBlobs(other))));
   for (const ListedTest& test : list.tests) repeated_seeds_[test.name] = test.seed;
+  repeated_multiplier_ = list.seed_multiplier;
   return {};
 }
 
