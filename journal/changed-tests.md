@@ -838,20 +838,56 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 | `test_an_answer_that_fits_the_disk_is_given[append]` is now expected to fail | **Weaker.** It passed, and such a run is now aborted: a step back that [H462](bugs/H462-an-answer-has-no-room-beside-its-saved-tasks.md) and the changelog admit. Its input and demand are the same. The mark also covered a crash, or an abort for any other reason; it has since been narrowed to a full disk |
 | The test of a signal at the freeing became `test_saved_children_never_give_their_room_to_the_answer` | **Weaker, though its moment is gone.** It demands the same 10 MiB, but sends no signal, and the old code would pass it by giving the answer. So nothing would notice if the freeing came back, as L462's page says. It does show that an abort for a full disk keeps saved children |
 
+## Release 0.7.0: the largest cuts and the rest, by a second reader
+
+The reader wrote none of these changes, and compared each with d6533750. A verdict is by reading, unless it says what was run. No unit test, and no earlier build, was run.
+What that reader restored has had no other reader. It only adds demands, but for the gate in L462's test.
+
+### Weaker, and not restored
+
+| Change | Verdict |
+|---|---|
+| The first run of `test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks` has no `timeout` | **The workload was changed around a step back.** With the old one, the rerun hangs (run). That is [H700](bugs/H700-a-rerun-that-hangs-is-never-stopped.md), and the old workload is back as expected to fail |
+| `test_an_answer_that_fits_the_disk_is_given[append]` is excused for a full disk | **Still weaker.** The input and demand are H120's, and the product does not meet them (run): [H462](bugs/H462-an-answer-has-no-room-beside-its-saved-tasks.md) |
+| `AReplacedLeadProposedTheSameAnswerAsItsSuccessor` cuts its lead off 3 s later, in a job that is 3 s longer (927eee8f) | **Narrower.** The demand and seeds are the same, and the root still reads the clock after the cut. The old test was wrong to need a proposal of a lead that cannot save its children. But no cut comes while they are being saved now. One as strict would keep that moment too, and compare the answers if both leads propose |
+| `test_a_file_that_was_given_through_a_pipe_is_not_removed` was deleted | Overtaken, and the changelog says so. The old test still passes, but only since its two lists are taken for two jobs. **With one `--name`, the file is removed** (run) |
+
+### Weaker, and now restored
+
+| Change | Verdict |
+|---|---|
+| `frozen.py` took exit code 2 from `replay --task` whenever something was "not compared" | It would have passed any omission in any run. Of all six homes, only 14 runs have one, and each is the text of a conflict. **Now only that is allowed**, and the steps must be said to match |
+| L192's test brings the absent nodes back | The old body cannot always pass: in 20 runs, two waited for their progress and one could not be read, since its three faults can strike all copies of something. **A new test has the old faults, limit and demand**, and draws runs until the lead, a copy of the test's text and one of the list will be spared. It passed 20 times in 20 |
+| L462's test sent no signal, and passed if the answer was given | **Its root now ends only once saved children take 30 MiB, and the abort is demanded**, since only freeing them could make room for the answer. It passed 20 times in 20 |
+| `verilog_outline_test.cc` was deleted | Its two tests of `GeneratedCode` moved unchanged. The other four tested the deleted scanner, and `test_lines_of_blame.py` asks more of its successor, but had no byte order mark. **That is back** (run). Two of them gave the scanner random input, and the reader of Verilator's tree has no such unit test |
+| `test_no_file_that_the_job_is_made_from_is_removed`, which had not changed | Like the pipe's test, it could not fail, since nothing was removed. **Its runs now share a `--name`, and a stale file must go** (run) |
+
+### As strict, or overtaken
+
+| Change | Verdict |
+|---|---|
+| `live_tests_test.cc` became `time_left_test.cc` | Stricter: all three tests are there with the same figures, beside a seeded one. Only seeds of one section now predict each other, since a guess from unlike tests was the bug |
+| `SourceLine.IgnoresAFewStraysAndRefusesNoise` was deleted | Its class has gone, no other test of placement changed, and `scouting_test.cc` tests what replaced it |
+| `test_published_files.py` became `test_renamed_scratch_files.py` | Overtaken, since a descriptor no longer follows a rename. Every case is kept, and demands exact bytes or a failure that names the file |
+| `test_writers_at_a_join.py`, `test_own_buffers_under_only.py` | Stricter for gzip, where refusals became exact contents. "Closed below" passed and is now refused, since no child may dump to an inherited FST. Its limits assert exact bytes |
+| `test_options_made_early.py` | Overtaken: twelve cases that ran are now refused, as the changelog says. Each demands the reason, and swaps and growth must still work |
+| The rest of `test_earlier_results.py` | Overtaken by the receipt: a file is Tine's if its name and hash match, so an overwritten one, or a copy with the same bytes, is no longer spared. The sets of files are still exact |
+| `test_one_lost_disk.py`, `recovery_test.cc` | Only two expected failures went, NX7's and NOA2's. Both scenarios now run in `node_test`, as limits |
+| L193's test, in `test_aborts_beside_absent_nodes.py`, and the two waits of 7cd102ed | As strict. The waits and killing the lead last only establish premises: `cancel` must still name the holders, and the text and verdicts must be the same |
+| `test_the_maker_of_a_file_that_was_appended_to_replays` expects 2 of the appender | Overtaken, and as strict: the step must match, and the omission is named exactly |
+| The outside check takes exit code 2 from `replay --task` | Overtaken, but wide as `frozen.py` was: any omission passes. A replay of a whole run must still give 0. Left |
+| `test_a_mistake_gets_its_file_line_and_remedy...` expects `after, args` | As strict: it follows a new key |
+| `test_missed_history.py` | Stricter: the old test was expected to fail, and the new one shows that a lead without the file uses it. Nodes that are down are now only in `history_exchange_test.cc` |
+| `Histories.AreEachUsersOwnAndForgottenIfDamaged` | The same three demands, through `Read` and `Parse` |
+| `test_verilators_command_line.py`, `test_folder_verilated_again.py` | Stricter: under `--build` every command line must give bounds. The quoted flags of make moved among the doubtful ones, but only for a separate link, which the old case did not try |
+| `test_blame_and_ends.py` | Still exact. A macro's call over two lines is now named by its last, as Verilator does. The two checkouts now give the same C++, since other objects get no names, which `test_folder_verilated_again.py` demands |
+| `test_unseen_by_the_compiler.py`, `test_wild_addresses.py`, `test_verify.py`, `test_harm_to_a_stopped_node.py`, `test_order_of_text_on_a_cluster.py` | Each cut was an expected failure, which now passes or asserts its limit |
+
+W124's limit still has no test. No frozen release has a Verilated model, and a forged number of rules would not bring back the old runtime.
+
 ## Release 0.7.0: changes that have had no second reader
 
 | Change | Why |
 |---|---|
-| `test_the_maker_of_a_file_that_was_appended_to_replays` expects 2 from the appender's replay, with its step matched | What it appended is not compared, and an incomplete answer now exits with 2 |
-| The first run of `test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks` has no `timeout` | Every test that has one now logs its end, so its log would lack nothing. A rerun from such a log is never timed out, as was already so for a test of over 8,192 ticks |
-| The two tests of aborts in 7cd102ed wait for another sign | See that commit |
 | `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
 | `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |
-| `test_a_mistake_gets_its_file_line_and_remedy_and_makes_no_run` expects the keys to begin with `after, args` | A list has a new key, and the message names them in order |
-
-## Release 0.7.0: histories are asked for
-
-| Change | Why |
-|---|---|
-| `test_a_node_that_was_down_when_a_job_ended_gets_its_history`, which was expected to fail, became `test_a_lead_that_was_never_sent_a_jobs_history_goes_on_from_it` | It looked for a file on every node, and now only four have one. The new test shows that a lead without the file uses it. Nodes that are down are in `history_exchange_test.cc` |
-| `Histories.AreEachUsersOwnAndForgottenIfDamaged` calls `Read` and `Parse` | They replace `Load`. It asserts the same |

@@ -12,6 +12,6 @@
 A holder stores those parts as unproven for itself, or it would later take them for proved. An abort of a run that has saved progress never gives up: see [shown.md](../shown.md).
 The first fix still asked an output's holder for its whole share, so one that was also listed for an input, and had a new disk, failed the proposal.
 
-**Test:** `tests/durability/test_aborts_beside_absent_nodes.py::test_an_abort_keeps_saved_tests_while_an_inputs_holders_are_down` and `test_an_abort_keeps_saved_tests_beside_an_inputs_holder_with_a_new_disk`; `Shown.IsKeptByAnAbortUnderRandomFaults` in `src/cluster/node/shown_test.cc`.
+**Test:** `tests/durability/test_aborts_beside_absent_nodes.py::test_an_abort_keeps_saved_tests_while_an_inputs_holders_are_down`, `test_an_abort_keeps_saved_tests_beside_an_inputs_holder_with_a_new_disk` and `test_an_abort_ends_without_an_inputs_holders_if_others_have_its_saved_tests`; `Shown.IsKeptByAnAbortUnderRandomFaults` in `src/cluster/node/shown_test.cc`.
 
 **Cost:** An abort that no node can take waits until one can, or until the run is removed.
