@@ -349,6 +349,10 @@ void Attempt::Abandon(std::uint32_t first_child) {
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Abandon(id(), first_child); });
 }
 
+bool Attempt::HasBacklog() {
+  return driver_.Tell([&](Scheduler& scheduler) { return scheduler.HasBacklog(id().run); });
+}
+
 bool Attempt::IsRunShort() {
   const Account& account = site_->cache->account();
   const MemoryBudget& budget = account.budget();

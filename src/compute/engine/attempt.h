@@ -89,6 +89,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void OnMade(const Hash& hash, std::size_t size_bytes) override;
   void OnRead(const Ref& ref, std::size_t size_bytes) override;
   std::uint32_t SiblingsHere() const override;
+  bool MayRunInline() const override { return !start_.remake; }
+  bool HasBacklog() override;
   // For a result that is too large to travel.
   Result<Hash> Put(ByteView bytes) override;
   std::vector<Edit> Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) override;

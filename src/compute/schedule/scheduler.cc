@@ -251,6 +251,11 @@ bool Scheduler::IsAwaited(const AttemptId& id) const {
   return run != nullptr && run->tasks().IsAwaited(id.task);
 }
 
+bool Scheduler::HasBacklog(RunId id) const {
+  const Run* run = Find(id);
+  return run != nullptr && run->tasks().HasWorkHere();
+}
+
 bool Scheduler::IsInUnawaitedTree(const AttemptId& id) const {
   if (!IsUnderWay(id) || IsAwaited(id)) return false;
   const Tasks& tasks = Find(id.run)->tasks();

@@ -81,6 +81,7 @@ class Scheduler {
   void Abandon(const AttemptId& id, std::uint32_t first_child);
   bool IsUnderWay(const AttemptId& id) const;
   bool IsAwaited(const AttemptId& id) const;  // See Tasks::IsAwaited.
+  bool HasBacklog(RunId id) const;            // See TaskHost::HasBacklog.
   // Whether it waits at a join though no join is waiting for it, or is below such a task on this node.
   bool IsInUnawaitedTree(const AttemptId& id) const;
   // Whether it waits for data, and little would be lost if it were started again.

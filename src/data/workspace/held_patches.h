@@ -16,6 +16,7 @@ class HeldPatches {
   // Where that meets an earlier patch, it lets go of what it had in the section.
   void Add(const Patch& patch);
   void LetGo(SectionIndex section);
+  void LetGoOfAll() { LetGoUnlessWithin({}); }
   void LetGoUnlessWithin(const RangeSet& ranges);
 
   bool empty() const { return sections_.empty(); }

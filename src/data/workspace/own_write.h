@@ -47,7 +47,8 @@ struct OwnWrite {
   Mask stored;
   Mask changed;
   Edit edit;  // Covers both.
-  TINE_CHECKPOINTED((stored, changed, edit), ())
+  Hash digest;  // See DigestOfWrites.
+  TINE_CHECKPOINTED((stored, changed, edit, digest), ())
 
   bool is_exact() const { return edit.mask.count() == stored.count() + changed.count(); }
 };

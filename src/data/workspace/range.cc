@@ -28,6 +28,22 @@ RangeSet RangeSet::Without(const RangeSet& other) const {
   return rest;
 }
 
+RangeSet RangeSet::With(const RangeSet& other) const {
+  RangeSet both;
+  std::ranges::merge(Without(other).ranges, other.ranges, std::back_inserter(both.ranges), {}, &Range::begin,
+                     &Range::begin);
+  return both;
+}
+
+std::uint64_t RangeSet::InLine(Address line) const {
+  std::uint64_t mask = 0;
+  for (const Range& range : Overlapping({line, line + 64})) {
+    const Range part = range.Intersect({line, line + 64});
+    if (!part.empty()) mask |= ~0ULL >> (64 - part.size()) << (part.begin - line);
+  }
+  return mask;
+}
+
 Bitmap RangeSet::In(BlockIndex block) const {
   Bitmap bitmap;
   for (const Range& range : Overlapping(RangeOf(block))) {

@@ -60,7 +60,10 @@ struct RangeSet {
     return some.size() == 1 && some[0].Intersect(range) == range;
   }
   RangeSet Without(const RangeSet& other) const;
+  RangeSet With(const RangeSet& other) const;
   Bitmap In(BlockIndex block) const;
+  // A bit for each of the 64 bytes from there on.
+  std::uint64_t InLine(Address line) const;
 
   // Calls `visit(block, mask)` for each range's part of each block, in order.
   void ForEachBlock(auto visit) const {

@@ -39,12 +39,13 @@ void AddToUnion(std::vector<Mask>& masks, const Mask& mask) {
 }  // namespace
 
 WriteSet::WriteSet(const Workspace& workspace, Ref start, const RangeSet& keep, std::span<const Reducer> reducers,
-                   std::uint32_t siblings)
+                   std::uint32_t siblings, std::uint64_t rules_version)
     : workspace_(workspace),
       start_(workspace.At(std::move(start))),
       keep_(keep.Without(PlacesOf(reducers))),
       siblings_(siblings),
-      parent_has_a_parent_(workspace.blobs().task().depth() > 1) {
+      parent_has_a_parent_(workspace.blobs().task().depth() > 1),
+      is_canonical_(rules_version >= 15) {
   for (const Reducer& reducer : reducers) {
     (reducer.is_floating() ? floating_ : integer_).ranges.push_back(reducer.place);
   }
@@ -60,6 +61,7 @@ void WriteSet::Add(BlockIndex block, const Mask& stored, const Mask& changed, co
 }
 
 void WriteSet::Merged(const Edit& edit, std::span<const NetChange> net_changes) {
+  merged_size_.Add(edit.block, edit.mask.count());
   const auto net = std::ranges::lower_bound(net_changes, edit.block, {}, &NetChange::block);
   if (net == net_changes.end() || net->block != edit.block) {
     // It hides all that came before. So each level of a divide and conquer passes its leaves' blocks on unread.
@@ -68,6 +70,16 @@ void WriteSet::Merged(const Edit& edit, std::span<const NetChange> net_changes) 
   }
   if (net->mask == edit.mask) return Add(edit.block, {}, edit.mask, &edit);
   Add(edit.block, Mask(edit.mask.ToBitmap() -= net->mask.ToBitmap()), net->mask, &edit);
+}
+
+void WriteSet::Merged(const Patch& patch) {
+  patch.ForEachPart([&](const PatchPart& part) {
+    std::uint64_t size_bytes = part.bytes;
+    for (const std::uint32_t position : PositionsIn{part.blocks}) {
+      merged_size_.Add(BlockAt(part.section, position), std::exchange(size_bytes, 0));
+    }
+  });
+  held_.Add(patch);
 }
 
 void WriteSet::Reduced(const RangeSet& places) {
@@ -107,7 +119,23 @@ Result<bool> WriteSet::HasWritten(const RangeSet& ranges) const {
 
 void WriteSet::Drop(const RangeSet& ranges) {
   keep_ = keep_.Without(ranges);
-  held_.LetGoUnlessWithin(keep_);
+  MakesAllItself() ? held_.LetGoOfAll() : held_.LetGoUnlessWithin(keep_);
+  if (!floating_.ranges.empty() || !integer_.ranges.empty()) wanted_ = keep_.With(floating_).With(integer_);
+}
+
+Result<> WriteSet::FinishEvicted(const OwnWrite& write) {
+  const BlockIndex block = write.edit.block;
+  if (!is_canonical_ || !Wanted(block)) return {};
+  if (wanted().Contains(RangeOf(block))) {
+    delta_.last_writes.Add(write.digest);
+    return {};
+  }
+  Block contents;
+  TRY(workspace_.Read(block, contents));
+  Bitmap written = write.stored.ToBitmap();
+  write.changed.AddTo(written);
+  delta_.last_writes.Add(DigestOfWrites(block, written &= wanted().In(block), contents));
+  return {};
 }
 
 Result<> WriteSet::Zeroed(BlockIndex block) {
@@ -119,7 +147,14 @@ Result<> WriteSet::Zeroed(BlockIndex block) {
 
 Result<> WriteSet::FinishBlock(BlockIndex block, const BlockChanges& changes, const Block& contents) {
   // There are no more of these than the task's window holds, so they can wait for their patches in memory.
-  return MakeEdits(block, changes, contents, PatchWriter::kMostBytesOfBlock);
+  TRY(MakeEdits(block, changes, contents, PatchWriter::kMostBytesOfBlock));
+  if (!is_canonical_ || !Wanted(block)) return {};
+  const Edit* made = nullptr;
+  for (const auto* edits : {&delta_.contributions.floating, &delta_.contributions.integer, &delta_.edits}) {
+    if (!edits->empty() && edits->back().block == block) made = &edits->back();
+  }
+  delta_.last_writes.Add(DigestOfWrites(block, wanted().In(block) &= changes.All(), contents, made));
+  return {};
 }
 
 Result<> WriteSet::FinishLines(BlockIndex block, std::span<const WrittenLine> lines) {
@@ -130,6 +165,7 @@ Result<> WriteSet::FinishLines(BlockIndex block, std::span<const WrittenLine> li
     has_net_changes |= parent_has_a_parent_ && line.changed != 0;
   }
   if (bytes == 0) return {};
+  if (is_canonical_) delta_.last_writes.Add(DigestOfWrites(block, lines, &wanted(), ZeroBlock()));
   if (bytes > PatchWriter::kMostListedBytes || has_net_changes || !keep_.Contains(RangeOf(block))) {
     return MakeEdits(block, lines);
   }
@@ -143,7 +179,7 @@ Result<> WriteSet::MakeEdits(BlockIndex block, std::span<const WrittenLine> line
   BlockChanges changes;
   Block contents;  // Nothing outside the lines is read.
   Expand(lines, changes, contents);
-  return FinishBlock(block, changes, contents);
+  return MakeEdits(block, changes, contents, PatchWriter::kMostBytesOfBlock);
 }
 
 Result<> WriteSet::MakeEdits(BlockIndex block, const BlockChanges& changes, const Block& contents,
@@ -184,6 +220,11 @@ Result<> WriteSet::MakeEdits(BlockIndex block, const BlockChanges& changes, cons
 
 bool WriteSet::PassOn(const Written& written) {
   const Edit& edit = *written.only_edit;
+  const Ref* ref = edit.bytes.ref();
+  // Any other is just what MakeEdits would make.
+  const bool may_differ =
+      ref != nullptr ? ref->origin != workspace_.blobs().task() : Edit::CarriesWholeBlock(edit.mask.count());
+  if (may_differ && MakesAllItself() && !merged_size_.is_nothing()) return false;
   if (!keep_.Contains(RangeOf(edit.block)) && !edit.mask.IsWithin(keep_.In(edit.block))) return false;
   if (held_.Touches(edit.block) && edit.mask.Overlaps(held_.In(edit.block))) return false;
   delta_.edits.push_back(edit);

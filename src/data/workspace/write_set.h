@@ -3,12 +3,15 @@
 #include <map>
 #include <optional>
 
+#include "abi/descriptor.h"
 #include "data/workspace/contributions.h"
 #include "data/workspace/free_log.h"
 #include "data/workspace/held_patches.h"
+#include "data/workspace/merged_size.h"
 #include "data/workspace/own_write.h"
 #include "data/workspace/reducer.h"
 #include "data/workspace/workspace.h"
+#include "data/workspace/write_digest.h"
 
 namespace tine {
 
@@ -19,6 +22,7 @@ struct Delta {
   std::vector<NetChange> net_changes;  // None for the root, whose writes go nowhere.
   Contributions contributions;
   std::vector<Freed> frees;
+  DigestSum last_writes;  // Since its last fork or join, in the places that its parent looks at.
 };
 
 // All that a task has written or merged, in the places that its parent will look at. At the task's end it becomes a
@@ -27,7 +31,7 @@ class WriteSet {
  public:
   // `start` is the task's fork snapshot, and `siblings` the size of that fork.
   WriteSet(const Workspace& workspace, Ref start, const RangeSet& keep, std::span<const Reducer> reducers,
-           std::uint32_t siblings);
+           std::uint32_t siblings, std::uint64_t rules_version = abi::kRulesVersion);
   WriteSet(const WriteSet&) = delete;
 
   std::uint32_t siblings() const { return siblings_; }
@@ -38,7 +42,7 @@ class WriteSet {
   }
   // `net_changes` are all those of the child that made the edit.
   void Merged(const Edit& edit, std::span<const NetChange> net_changes);
-  void Merged(const Patch& patch) { held_.Add(patch); }
+  void Merged(const Patch& patch);
   void Reduced(const RangeSet& places);
   Result<> Zeroed(BlockIndex block);
   void NoteFreed(const Freed& freed) {
@@ -53,8 +57,10 @@ class WriteSet {
   Result<bool> HasWritten(const RangeSet& ranges) const;
 
   // The end of the task, in three steps. First the ranges that turned out not to be kept; then each block with changes
-  // that the workspace has not seen; then the rest. A block gives the same edits by either way.
+  // since its last fork or join; then the rest. A block gives the same edits by any way.
   void Drop(const RangeSet& ranges);
+  // For changes that the workspace has seen, and Wrote has been told of.
+  Result<> FinishEvicted(const OwnWrite& write);
   Result<> FinishBlock(BlockIndex block, const BlockChanges& changes, const Block& contents);
   // The same, and far cheaper, for a fresh block. Its lines are in order, and so few that an edit carries no others.
   static constexpr std::size_t kMostLines = kBlockBytes / 2 / WrittenLine::kBytes;
@@ -88,6 +94,8 @@ class WriteSet {
   Result<> MakeEdits(BlockIndex block, const BlockChanges& changes, const Block& contents, std::size_t most_held_bytes);
   Result<> MakeEdits(BlockIndex block, std::span<const WrittenLine> lines);
   bool PassOn(const Written& written);
+  bool MakesAllItself() const { return is_canonical_ && merged_size_.is_little(); }
+  const RangeSet& wanted() const { return wanted_ ? *wanted_ : keep_; }
   bool CanBePatched(const Edit& edit) const;
   // Turns the lightly written blocks into patches, if there are many.
   Result<> MakePatches();
@@ -102,6 +110,9 @@ class WriteSet {
   RangeSet integer_;
   std::uint32_t siblings_;
   bool parent_has_a_parent_;
+  bool is_canonical_;              // From rules 15.
+  std::optional<RangeSet> wanted_;  // After Drop, if there are reducers: `keep_` with their places.
+  MergedSize merged_size_;
   std::map<BlockIndex, Written> written_;
   HeldPatches held_{[this](BlockIndex block, const Mask& mask) { Add(block, mask, {}, nullptr); }};
   FreeLog freed_;
@@ -109,7 +120,7 @@ class WriteSet {
   std::vector<WrittenLine> lines_;
   Delta delta_;
   TINE_CHECKPOINTED((written_, freed_), (workspace_, start_, keep_, floating_, integer_, siblings_,
-                                         parent_has_a_parent_, held_, lined_blocks_, lines_, delta_))
+                                         parent_has_a_parent_, is_canonical_, wanted_, merged_size_, held_, lined_blocks_, lines_, delta_))
 };
 
 }  // namespace tine

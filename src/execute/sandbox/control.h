@@ -76,6 +76,7 @@ struct Order {
     kEnter,   // Jump to `target` on `stack`, with `values` as the arguments.
     kReturn,  // From the gate, with values[0].
     kResume,  // From a fault, with Control::registers.
+    kReturnToCaller,  // After any stop: as kReturn, but from the call of Control::caller.
 
     // For a checkpoint. Each reports a fault, without running the program.
     kTrapInGate,       // In place of kReturn. The registers are those with which the call could be made again.
@@ -119,6 +120,12 @@ struct VectorState {
   std::uint8_t bytes[832];
 };
 
+// All that a call to the gate preserves.
+struct alignas(64) Caller {
+  VectorState vectors;
+  std::uint64_t registers[7];  // %rbx, %rbp, %r12 to %r15, and %rsp.
+};
+
 inline constexpr std::uint32_t kMaxChanges = 800;
 
 // How the contents of private pages pass between a sandbox and its node. It fits in a processor's own cache.
@@ -130,6 +137,7 @@ struct alignas(kPageBytes) Tray {
 };
 
 struct Control {
+  Caller caller;  // During a gate call. entry.S knows that it comes first.
   Doorbell order_bell;
   Doorbell report_bell;
   bool hands_over;  // Reading the orders pipe tells the node by itself (HandOver). From the start.

@@ -106,6 +106,8 @@ void Sandbox::Protect(abi::Range range) { Queue({Change::Kind::kProtect, range})
 
 void Sandbox::Unprotect(abi::Range range) { Queue({Change::Kind::kUnprotect, range}); }
 
+void Sandbox::Close(abi::Range range) { Queue({Change::Kind::kClose, range}); }
+
 void Sandbox::MapZeros(abi::Range range) { Queue({Change::Kind::kZeros, range}); }
 
 void Sandbox::Unmap(abi::Range range) { Queue({Change::Kind::kUnmap, range}); }
@@ -182,7 +184,14 @@ Result<Stop> Sandbox::Enter(abi::Address function, abi::Address stack_top, std::
               .values = {first, second}});
 }
 
-Result<Stop> Sandbox::Return(std::uint64_t value) { return Run({.action = Order::Action::kReturn, .values = {value}}); }
+Result<Stop> Sandbox::Return(std::uint64_t value) {
+  return Run({.action = has_other_caller_ ? Order::Action::kReturnToCaller : Order::Action::kReturn, .values = {value}});
+}
+
+void Sandbox::SetCaller(const monitor::Caller& caller) {
+  control().caller = caller;
+  has_other_caller_ = true;
+}
 
 Result<Stop> Sandbox::Continue() { return Run({.action = Order::Action::kResume}); }
 
@@ -275,6 +284,7 @@ std::uint64_t Sandbox::MeasureBytes(std::uint64_t usual_page_table_bytes) const 
 
 Result<Stop> Sandbox::Run(Order order) {
   const PhaseScope phase(Phase::kProgram);
+  has_other_caller_ = false;
   for (bool has_emulated = false;; has_emulated = true) {
     const Report report = TRY(Exchange(order, /*runs_program=*/true));
     ++stops_;

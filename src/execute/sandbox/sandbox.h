@@ -51,6 +51,7 @@ class Sandbox {
   // Likewise, makes pages that are mapped read-only; and then writable again.
   void Protect(abi::Range range);
   void Unprotect(abi::Range range);
+  void Close(abi::Range range);  // To any access, until one of those two.
   // Makes all these changes now.
   Result<> Flush();
 
@@ -104,6 +105,10 @@ class Sandbox {
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
   Result<Stop> Continue();                   // After a PageFault, a TimerExpired, or a Tracer's trap.
 
+  // After a GateCall. It can be answered later, whatever has run since: the next Return() after SetCaller is to it.
+  const monitor::Caller& caller() const { return control().caller; }
+  void SetCaller(const monitor::Caller& caller);
+
   // `stop` is the last, and can still be answered afterwards. From that state the program would stop there again.
   bool CanSaveProcessor(const Stop& stop) const;
   Result<ProcessorState> SaveProcessor(const Stop& stop);
@@ -143,6 +148,7 @@ class Sandbox {
   Protections protections_;
   std::chrono::nanoseconds timer_period_{};
   bool keeps_timer_ = false;
+  bool has_other_caller_ = false;
   // Since TakeProcessorTime: how often the program has stopped, and how often for a page.
   std::uint64_t stops_ = 0;
   std::uint64_t page_faults_ = 0;

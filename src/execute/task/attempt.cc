@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "execute/program/instruction.h"
+#include "execute/task/inline_forks.h"
 #include "execute/task/tool_calls.h"
 
 namespace tine {
@@ -38,7 +39,7 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
       snapshot_(snapshot),
       host_(host),
       guest_(stage.pager, stage.map),
-      memory_(task, snapshot, stage.trees, stage.blobs, stage.pager, host),
+      memory_(task, snapshot, stage.trees, stage.blobs, stage.pager, host, rules_version()),
       files_(task.fork.get(), stage.blobs, stage.context.program->descriptor().rules_version,
              stage.context.file_tables.get(), stage.blobs.cache().spool()),
       transcriber_(stage.blobs, host, [this] { return timeout_.BeforeCheckpoint(); }),
@@ -46,6 +47,10 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
 
 Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from) && {
   keeper_ = keeper;
+  if (const auto kept = host_.MayRunInline() ? stage_.context.inline_results->TakeResultOf(id_) : nullptr;
+      kept && kept->first_digest == memory_.digest()) {
+    if (std::optional<TaskResult> result = TRY(kept->ToTaskResult(task_, memory_.workspace()))) return *std::move(result);
+  }
   TRY(memory_.Begin(snapshot_));
   if (const std::uint64_t usual_bytes = stage_.context.job.stack_bytes; stage_.map.stack_bytes() != usual_bytes) {
     TRY(stage_.pager.Evict({abi::kInputs.end, abi::kHeap.begin}));  // The last task's had grown.
@@ -70,6 +75,7 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
     TRY(transcriber_.CheckPublished());
     result_.transcript = std::move(transcriber_).Finish();
     result_.drew_entropy = random_calls_ > 0;
+    result_.overran = HasOverrunUnlogged();
   }
   TRY(host_.log().Commit());
   return std::move(result_);
@@ -201,9 +207,12 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kForkWithHints:
       TRY(ForkWithHints(TRY(guest_.Read<abi::ForkWithHints>(arguments))));
       return 0;
-    case kFork:
-      TRY(Fork(TRY(guest_.Read<abi::Fork>(arguments))));
+    case kFork: {
+      const auto fork = TRY(guest_.Read<abi::Fork>(arguments));
+      if (MayRunInline()) TRY(TryInline(fork));
+      if (!ended_) TRY(Fork(fork));
       return 0;
+    }
     case kJoin:
       return Join(TRY(guest_.Read<abi::Join>(arguments)));
     case kAbandon:
@@ -383,16 +392,30 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
     const RangeSet dropped = TRY(guest_.ReadRanges(exit.drop));
     result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
     RangeSet picks = TRY(guest_.ReadRanges(exit.picks));
-    Delta delta = TRY(memory_.Finish(dropped));
+    TRY(memory_.Finish(dropped, result_));
     result_.picks = std::move(picks);
-    result_.patches = std::move(delta.patches);
-    result_.edits = std::move(delta.edits);
-    result_.net_changes = std::move(delta.net_changes);
-    result_.contributions = std::move(delta.contributions);
-    result_.frees = std::move(delta.frees);
   }
   if (exit.failed != 0 && rules_version() >= 14) result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
   ended_ = true;
+  return {};
+}
+
+// Each of these would have the node do something at a fork or a join, or for a child, that InlineForks does not.
+bool Attempt::MayRunInline() const {
+  return task_.fork && !has_tried_inline_ && !children_.has_forked() && rules_version() >= 15 && host_.MayRunInline() &&
+         inspector_ == nullptr && id_ == id_.Name() && result_.outcome == Outcome::kOk && !is_outbox_open_ &&
+         !timeout_.has_started() && stage_.map.stack_bytes() == stage_.context.job.stack_bytes;
+}
+
+Result<> Attempt::TryInline(const abi::Fork& fork) {
+  has_tried_inline_ = true;
+  const bool is_timed = test_.list() != nullptr;
+  const std::chrono::nanoseconds clock_before = is_timed ? ReadCpuClock() : cpu_clock_then_;
+  std::optional<TaskResult> result =
+      TRY(InlineForks::Try({stage_, task_, host_, guest_, memory_, transcriber_, files_}, fork));
+  if (is_timed) cpu_clock_then_ += ReadCpuClock() - clock_before;  // Each task has the whole timeout for itself.
+  if (result) result_ = *std::move(result);
+  ended_ = result.has_value();
   return {};
 }
 

@@ -14,36 +14,13 @@
 #include "execute/task/rollback.h"
 #include "execute/task/runner.h"
 #include "execute/task/slice_pacer.h"
+#include "execute/task/stage.h"
 #include "execute/task/test_part.h"
 #include "execute/task/timeout.h"
 #include "execute/task/work_clock.h"
 #include "execute/tool/live_tools.h"
 
 namespace tine {
-
-// The parts of a ProgramRunner that outlive a task.
-struct Stage {
-  // What a sandbox's process takes, besides its window.
-  static constexpr std::uint64_t kUncountedBytes = 256 << 10;
-
-  Stage(const RunContext& run, AddressMap address_map, std::unique_ptr<Sandbox> process)
-      : context(run),
-        map(std::move(address_map)),
-        sandbox(std::move(process)),
-        blobs(run.cache),
-        trees(blobs),
-        pager(*sandbox, run.cache.account().budget(), blobs, map, run.window_bytes) {}
-
-  const RunContext& context;
-  AddressMap map;
-  const std::unique_ptr<Sandbox> sandbox;
-  const ledger::Charge charge{ledger::CurrentTag(), kUncountedBytes};
-  AttemptBlobs blobs;
-  SnapshotTrees trees;
-  Pager pager;
-  std::uint64_t thread_pointer = 0;      // The sandbox's.
-  std::chrono::nanoseconds tool_time{};  // Of the tools of attempts that have ended, until it is taken.
-};
 
 // One execution of one task: runs its code, and answers its faults and its calls (abi/calls.h) until it ends.
 class Attempt {
@@ -95,6 +72,9 @@ class Attempt {
   Result<> Exit(const abi::Exit& exit);
   Result<> ForkWithHints(const abi::ForkWithHints& given);
   Result<> Fork(const abi::Fork& fork);
+  bool MayRunInline() const;
+  // Ends the task, unless it is promoted.
+  Result<> TryInline(const abi::Fork& fork);
   Result<std::uint64_t> Join(const abi::Join& join);
   Result<> GrowHeap(Address arguments);
   bool PickHeap(Range blocks);
@@ -131,6 +111,8 @@ class Attempt {
   void StartTimeout();
   bool MayTimeOut() const;
   Result<> WatchTimeout();
+  std::chrono::nanoseconds TimeTowardsTimeout() const;
+  bool HasOverrunUnlogged() const;
   [[noreturn]] void TimeOut(std::uint64_t tick);
   std::chrono::nanoseconds ReadCpuClock() const;
   std::chrono::nanoseconds CpuTime() const;
@@ -183,6 +165,7 @@ class Attempt {
   TaskResult result_;  // Its outcome is kFailed from the first crash, while the task flushes its text.
   std::uint32_t crashes_ = 0;
   bool ended_ = false;
+  bool has_tried_inline_ = false;
   CheckpointKeeper* keeper_ = nullptr;
   std::optional<PositionReader> position_reader_;
   std::uint64_t progress_ = 0;  // At the last checkpoint.
@@ -190,7 +173,7 @@ class Attempt {
   TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
                      cpu_time_then_, node_time_then_, is_outbox_open_, processor_clock_, crashes_),
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
-                     tools_, pacer_, text_held_until_, ended_, keeper_, work_, test_, cpu_clock_then_, outbox_,
+                     tools_, pacer_, text_held_until_, ended_, has_tried_inline_, keeper_, work_, test_, cpu_clock_then_, outbox_,
                      previewed_bytes_, next_preview_, clock_, position_reader_, progress_, thread_clock_then_))
 };
 

@@ -27,7 +27,9 @@ Result<std::vector<Inspector::Region>> ListRegions(Stage& stage, std::size_t dep
 }  // namespace
 
 // After a fork, what its children made and where that is would have to go with it. A rollback is soon over.
-bool Attempt::CanCheckpoint() const { return keeper_ != nullptr && !children_.has_forked() && !rollback_.is_active(); }
+bool Attempt::CanCheckpoint() const {
+  return keeper_ != nullptr && !children_.has_forked() && !has_tried_inline_ && !rollback_.is_active();
+}
 
 bool Attempt::IsCheckpointDue(bool is_last, bool is_failing) {
   if (!CanCheckpoint()) return false;

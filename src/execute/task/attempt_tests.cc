@@ -61,7 +61,16 @@ void Attempt::StartTimeout() {
 bool Attempt::MayTimeOut() const { return !rollback_.is_active() || rules_version() >= 14; }
 
 Result<> Attempt::WatchTimeout() {
-  return timeout_.has_started() && MayTimeOut() ? timeout_.BeforeRunning(CpuTime()) : Result<>();
+  return timeout_.has_started() && MayTimeOut() ? timeout_.BeforeRunning(TimeTowardsTimeout()) : Result<>();
+}
+
+std::chrono::nanoseconds Attempt::TimeTowardsTimeout() const {
+  return children_.has_any_overrun() ? std::chrono::nanoseconds::max() : CpuTime();
+}
+
+bool Attempt::HasOverrunUnlogged() const {
+  if (test_.list() == nullptr || id_.depth() < 2 || timeout_.has_started() || rules_version() < 15) return false;
+  return test_.setup().timeout && TimeTowardsTimeout() >= *test_.setup().timeout;
 }
 
 void Attempt::TimeOut(std::uint64_t tick) {

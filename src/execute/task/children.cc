@@ -1,18 +1,13 @@
 #include "execute/task/children.h"
 
 #include "base/profile/stopwatch.h"
+#include "execute/task/join_reports.h"
 #include "execute/task/task_fault.h"
 
 namespace tine {
 namespace {
 
 constexpr std::size_t kChildrenPrefetchedAtOnce = 1024;
-
-void Report(Bytes& reports, std::uint32_t index, abi::JoinReport::Kind kind, ByteView body) {
-  Append(reports, BytesOf(abi::JoinReport{index, kind, body.size()}));
-  Append(reports, body);
-  reports.resize((reports.size() + 7) / 8 * 8);
-}
 
 // Those that the parent will read itself.
 std::vector<Ref> ContributionsLeftBehind(std::span<const std::shared_ptr<const TaskResult>> results) {
@@ -159,7 +154,7 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
   OpenFork& fork = joining.fork;
   if (result.outcome == Outcome::kNeedsHeap) {
     fork.next_needs_heap = true;
-    Report(joining.joined.reports, fork.next, abi::JoinReport::kNeedsHeap, BytesOf(result.wanted_heap_bytes));
+    AddReport(joining.joined.reports, fork.next, abi::JoinReport::kNeedsHeap, BytesOf(result.wanted_heap_bytes));
     return host_.Witness(event::AskedForHeap{fork.next_number(), result.wanted_heap_bytes});
   }
 
@@ -197,6 +192,7 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
       {child, memory_.digest(), failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt,
        result.test, conflict ? Summarise(*conflict) : "", result.drew_entropy});
   nested_forks_.Add(result);
+  has_any_overrun_ |= result.overran;
   if (false_end && !conflict) {
     throw TaskFault{
         fmt::format("task {} asked where /out/{} ended, and appended to it, but other bytes came first: ask after the "
@@ -274,9 +270,9 @@ Result<bool> Children::ClashesIn(Range range) {
 
 Result<> Children::Accept(Joining& joining, const TaskId& child, const TaskResult& result) {
   Bytes& reports = joining.joined.reports;
-  if (!result.message.empty()) Report(reports, joining.fork.next, abi::JoinReport::kMessage, result.message);
+  if (!result.message.empty()) AddReport(reports, joining.fork.next, abi::JoinReport::kMessage, result.message);
   if (result.outcome == Outcome::kFailed) {
-    Report(reports, joining.fork.next, abi::JoinReport::kFailed, AsBytes(result.reason));
+    AddReport(reports, joining.fork.next, abi::JoinReport::kFailed, AsBytes(result.reason));
     return {};
   }
   if (joining.fork.reduced.ranges.empty()) return {};

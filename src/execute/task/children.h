@@ -37,6 +37,8 @@ class Children {
   bool has_clashed() const { return clashed_.has_value(); }
   Result<bool> ClashesIn(Range range);
   void Abandon(std::uint64_t first_child);
+  // See TaskResult::overran.
+  bool has_any_overrun() const { return has_any_overrun_; }
   // The task has taken these from the common heap.
   void NotePick(Range blocks);
   // Once they are too many, nothing more is joined.
@@ -106,6 +108,7 @@ class Children {
   std::map<std::uint64_t, OpenFork> open_;  // By first child.
   std::uint64_t forked_ = 0;
   std::optional<Clashed> clashed_;  // Its fork stays open.
+  bool has_any_overrun_ = false;
   Picks picks_;
   NestedForks nested_forks_;
   std::optional<Superseded> superseded_;  // The root's.

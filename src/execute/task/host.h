@@ -134,6 +134,11 @@ class TaskHost : public BlobSource {
   // and so nothing to fetch.
   virtual std::uint32_t SiblingsHere() const { return 0; }
 
+  // Whether nobody needs the events or the snapshots of the task's forks, so that its children may run inline.
+  virtual bool MayRunInline() const { return false; }
+  // Whether tasks of the run are waiting here for a slot, so that more of them would start no sooner.
+  virtual bool HasBacklog() { return false; }
+
   // Told of each blob that the task puts in the cache.
   virtual void OnMade(const Hash& /*hash*/, std::size_t /*size_bytes*/) {}
 

@@ -8,6 +8,12 @@
 
 namespace tine {
 
+inline void AddReport(Bytes& reports, std::uint32_t index, abi::JoinReport::Kind kind, ByteView body) {
+  Append(reports, BytesOf(abi::JoinReport{.index = index, .kind = kind, .size = body.size()}));
+  Append(reports, body);
+  reports.resize((reports.size() + 7) / 8 * 8);
+}
+
 // The bodies of those of one kind, among the reports that Children::Join has made.
 inline std::vector<ByteView> ReportsOfKind(ByteView reports, abi::JoinReport::Kind kind) {
   std::vector<ByteView> bodies;

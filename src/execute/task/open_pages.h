@@ -17,6 +17,8 @@ class OpenPages {
   Pages CloseUnused();
   // For a block that has just been mapped only to be read.
   void CloseAll() { open_ = 0; }
+  // For a caller that has its own rule.
+  void Set(Pages open) { open_ = open; }
   // These are about to be written. Returns those to open for it, which may be more.
   Pages Open(Pages wanted);
 

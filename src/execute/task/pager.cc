@@ -284,14 +284,17 @@ Result<> Pager::FaultToRead(BlockIndex block) {
     is_changing ? writable.MakeHot() : writable.Used();
     return {};
   }
+  return MapRunToRead(block, *source);
+}
 
+Result<> Pager::MapRunToRead(BlockIndex block, const Leaf& source) {
   const std::uint32_t run = RunBelow(block);
   // A group that is mapped all at once can be one huge page.
   const BlockIndex end =
       std::min(block + std::min(run, readable_.MakeRoom()), ReadableBlocks::GroupOf(block) + kGroupBlocks);
   const Kind kind = map_.KindOf(block, depth_);
   if (!shown_ && kind == Kind::kWorkspace) groups_read_since_seal_.insert(ReadableBlocks::GroupOf(block));
-  TRY(MapToRead(block, *source));
+  TRY(MapToRead(block, source));
   TRY(MapAround(block, kind));
   for (BlockIndex next = block + 1; next < end && map_.KindOf(next, depth_) == kind; ++next) {
     const std::optional<Leaf> leaf = IsMapped(next) ? std::nullopt : TRY(SourceOf(next));

@@ -72,6 +72,13 @@ class Pager final : private Prefetcher::Window {
   // These whole blocks are being zeroed in the workspace, and what the task wrote to them no longer counts.
   void Discard(Range range);
 
+  // For an InlineWindow, which changes the slots behind its back from a Seal on. Meanwhile nothing else here may be
+  // called that could evict one. The first is false if there is no room; the block must not be mapped so already.
+  Result<bool> MapWithoutEvicting(BlockIndex block, bool needs_slot);
+  WritableBlocks& slots() { return writable_; }
+  bool IsMapped(BlockIndex block) override { return readable_.Contains(block) || IsWritable(block); }
+  bool MustShrink() const;
+
   // The end of a task, cheaper than Seal: the writes that have left the window, then those that are still in it.
   std::vector<OwnWrite> TakeEvicted();
   Result<> Finish(WriteSet* writes);
@@ -97,11 +104,11 @@ class Pager final : private Prefetcher::Window {
   Result<bool> Fault(Address address, Access access);
   // Charges the run for any memory that its sandbox has helped itself to, so that the budget's usual rule stops it.
   Result<> Audit(bool is_settled);
-  bool MustShrink() const;
   Result<> Shrink();
   Result<> Revalidate();
   Result<> RevalidateReadable();
   Result<> FaultToRead(BlockIndex block);
+  Result<> MapRunToRead(BlockIndex block, const Leaf& source);
   // Maps the blocks around this one that cost nothing to map, if the task seems to be reading most of them.
   Result<> MapAround(BlockIndex block, Kind kind);
   Result<std::optional<Frame>> FindFrameAround(BlockIndex block, ReadableBlocks::Appetite appetite);
@@ -129,7 +136,6 @@ class Pager final : private Prefetcher::Window {
   Result<> EvictFilledBehind(BlockIndex block, Step step);
   // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
   std::uint32_t RunBelow(BlockIndex block);
-  bool IsMapped(BlockIndex block) override { return readable_.Contains(block) || IsWritable(block); }
   bool IsWritable(BlockIndex block) { return writable_.Find(block) != nullptr || private_.Contains(block); }
 
   // The snapshot's leaf, the input's chunk or a whole evicted block; nothing if the block has other changes.

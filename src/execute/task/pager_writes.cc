@@ -48,7 +48,9 @@ Result<> Pager::StoreZeros(Range range) {
     ForgetEvicted(block);
     streamed_.erase(block);
     if (masks_matter_) {
-      evicted_.emplace(block, OwnWrite{.stored = Mask::Full(), .edit = {block, Mask::Full()}});
+      static const Bitmap kAll = Mask::Full().ToBitmap();
+      const Hash digest = DigestOfWrites(block, kAll, ZeroBlock());
+      evicted_.emplace(block, OwnWrite{.stored = Mask::Full(), .edit = {block, Mask::Full()}, .digest = digest});
     } else {
       evicted_marks_.KeepFull(RangeOf(block));
     }
@@ -213,6 +215,23 @@ bool Pager::IsDense(BlockIndex block) {
   return writable->LooksDense() || (writable->is_in_slab() && std::popcount(writable->Differences().pages()) >= 6);
 }
 
+Result<bool> Pager::MapWithoutEvicting(BlockIndex block, bool needs_slot) {
+  const PhaseScope phase(Phase::kPaging);
+  if (MustShrink() || !HasSpareMappings()) return false;
+  TRY(MakeRoom());
+  readable_.SetMostMappings(MostMappings() / 8 * 7 - MappingsToWrite());
+  const std::optional<Leaf> source = needs_slot ? std::nullopt : TRY(SourceOf(block));
+  if (source) {
+    TRY(prefetcher_.OnFault(block, RunBelow(block)));
+    TRY(MapRunToRead(block, *source));
+    return true;
+  }
+  const bool is_heap = abi::kHeap.begin <= StartOf(block) && StartOf(block) < abi::kUnusedHeapEnd;
+  WritableBlock* writable = writable_.Add(block, needs_slot && is_heap ? Use::kWrite : Use::kRead, /*beyond_own=*/false);
+  if (writable != nullptr) TRY(Load(block, *writable));
+  return writable != nullptr;
+}
+
 std::uint32_t Pager::MappingsToWrite() const {
   return 2 * writable_.share().size() + writable_.slabs().mappings() + private_.mappings() + guard_mappings_ +
          protections().mappings();
@@ -325,22 +344,25 @@ Result<std::optional<OwnWrite>> Pager::WriteOf(BlockIndex block, const BlockChan
                                                TaskBlobs& blobs) const {
   const auto& [contents, baseline, pages] = versions;
   OwnWrite write;
+  const Bitmap written = masks_matter_            ? changes.All()
+                         : changes.stored.empty() ? changes.changed
+                                                  : Bitmap::OfDifferences(contents.data(), baseline.data(), pages);
   Mask mask;
   if (masks_matter_) {
     write.stored = Mask(changes.stored);
     write.changed = Mask(changes.changed);
-    mask = write.changed.empty() ? write.stored : Mask(changes.All());
+    mask = write.changed.empty() ? write.stored : Mask(written);
     // An only child may well be a level of a divide and conquer, whose own children would each have to merge this.
     if (is_only_child_ && mask.code_bytes() > kMostNeedlessMaskBytes && mask.count() > kBlockBytes / 8 &&
         !Edit::CarriesWholeBlock(mask.count())) {
       mask = Mask::Full();
     }
   } else {
-    mask = SimpleCoverOf(changes.stored.empty() ? changes.changed
-                                                : Bitmap::OfDifferences(contents.data(), baseline.data(), pages));
+    mask = SimpleCoverOf(written);
   }
   if (mask.empty()) return std::nullopt;
   write.edit = TRY(Edit::Of(block, std::move(mask), contents, blobs));
+  write.digest = DigestOfWrites(block, written, contents, &write.edit);
   return write;
 }
 

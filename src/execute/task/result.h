@@ -139,10 +139,15 @@ struct TaskResult {
   std::map<std::string, std::uint64_t> told_ends;  // Where some of `appended` must go. See abi::Call::kNoteTold.
   FirstMakers first_makers;                        // Of some of `files`.
   bool drew_entropy = false;                       // Itself, and so the job's seed reached it.
+  // From rules 15, if it has any patches, edits or contributions: what stands for those in its join's digest.
+  Hash digest;
+  // It logged nothing for its `timeout`, but it or such a child of its own passed that. It differs between attempts, so
+  // it is the nearest ancestor that logs which is stopped.
+  bool overran = false;
 
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
-  TINE_ADDED_FIELDS(frees, appended, test, told_ends, first_makers, drew_entropy)
+  TINE_ADDED_FIELDS(frees, appended, test, told_ends, first_makers, drew_entropy, digest, overran)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {

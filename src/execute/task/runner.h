@@ -17,6 +17,8 @@ class Inspector;
 struct Resumption;
 class SharedImages;
 std::shared_ptr<SharedImages> MakeSharedImages();
+class InlineResults;
+std::shared_ptr<InlineResults> MakeInlineResults();
 
 // What a node has set up for a run. It must outlive the run's Runners.
 struct RunContext {
@@ -30,6 +32,7 @@ struct RunContext {
   std::shared_ptr<SharedTestList> test_list = std::make_shared<SharedTestList>();
   CheckpointKeeper* checkpoint_keeper = nullptr;  // In place of the host's.
   std::shared_ptr<SharedImages> images = MakeSharedImages();
+  std::shared_ptr<InlineResults> inline_results = MakeInlineResults();
 };
 
 // Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its

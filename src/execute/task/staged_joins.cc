@@ -13,8 +13,11 @@ bool MayHaveRivalIn(OutFiles& files, const TaskId& child, const TaskResult& resu
 }  // namespace
 
 Hash HashOfJoin(const TaskId& child, bool conflicted, const TaskResult& result) {
-  const Hash hash = HashValues("join", child, conflicted, result.outcome, result.reason, result.message, result.patches,
-                               result.edits, result.contributions);
+  const auto hash_with = [&](const auto&... writes) {
+    return HashValues("join", child, conflicted, result.outcome, result.reason, result.message, writes...);
+  };
+  const Hash hash =
+      result.digest.empty() ? hash_with(result.patches, result.edits, result.contributions) : hash_with(result.digest);
   return result.frees.empty() ? hash : HashValues("frees", hash, result.frees);
 }
 

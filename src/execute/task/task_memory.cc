@@ -8,15 +8,19 @@
 namespace tine {
 
 TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
-                       TaskHost& host)
-    : pager_(pager), host_(host), workspace_(trees, blobs, snapshot), history_(workspace_) {
+                       TaskHost& host, std::uint64_t rules_version)
+    : pager_(pager), host_(host), rules_version_(rules_version), workspace_(trees, blobs, snapshot), history_(workspace_) {
   if (task.fork) {
-    writes_.emplace(workspace_, snapshot, task.fork->keep, task.fork->reducers, task.fork->count);
+    writes_.emplace(workspace_, snapshot, task.fork->keep, task.fork->reducers, task.fork->count, rules_version);
     digest_ = task.fork->digest;
   } else {
     first_discards_.emplace();
   }
-  FoldIntoDigest("start", snapshot.hash, task.index);
+  if (task.fork && rules_version >= 15) {
+    digest_ = FirstDigestOfChild(digest_, task.index, task.fork->reducers);
+  } else {
+    FoldIntoDigest("start", snapshot.hash, task.index);
+  }
 }
 
 Result<> TaskMemory::Begin(const Ref& snapshot) {
@@ -33,18 +37,26 @@ Result<> TaskMemory::Pause() {
 }
 
 Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
+  DigestSum sum;
   for (OwnWrite& write : writes) {
-    TRY(MakeRoom());
-    history_.Wrote(write.edit.block, write.stored, write.changed);
-    if (writes_) writes_->Wrote(write);
-    if (const Ref* ref = write.edit.bytes.ref(); ref != nullptr && writes_) own_blobs_.insert(ref->hash);
-    // All of a block, as the task itself left it, needs no recipe.
-    if (Edit::CarriesWholeBlock(write.edit.mask.count())) write.edit.mask = Mask::Full();
-    FoldIntoDigest("write", write.edit);
-    TRY(host_.Witness(event::Wrote{write.edit}));
-    TRY(workspace_.Apply(std::move(write.edit)));
+    sum.Add(write.digest);
+    TRY(Absorb(write));
   }
+  if (rules_version_ >= 15) digest_ = sum.After(digest_);
   return {};
+}
+
+// It leaves the write without its bytes.
+Result<> TaskMemory::Absorb(OwnWrite& write) {
+  TRY(MakeRoom());
+  history_.Wrote(write.edit.block, write.stored, write.changed);
+  if (writes_) writes_->Wrote(write);
+  if (const Ref* ref = write.edit.bytes.ref(); ref != nullptr && writes_) own_blobs_.insert(ref->hash);
+  // All of a block, as the task itself left it, needs no recipe.
+  if (Edit::CarriesWholeBlock(write.edit.mask.count())) write.edit.mask = Mask::Full();
+  if (rules_version_ < 15) FoldIntoDigest("write", write.edit);
+  TRY(host_.Witness(event::Wrote{write.edit}));
+  return workspace_.Apply(std::exchange(write.edit, {write.edit.block}));
 }
 
 Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result, std::span<const Patch* const> checked) {
@@ -143,28 +155,33 @@ Result<> TaskMemory::DropPages(Range range) {
 
 Result<bool> TaskMemory::HasStored(std::span<const abi::Range> ranges) {
   if (!writes_) return false;
-  TRY(Absorb(TRY(pager_.Seal())));
+  TRY(TakeWrites());
   return std::ranges::any_of(ranges, [&](abi::Range range) { return writes_->HasStored(range); });
 }
 
 Result<bool> TaskMemory::HasWritten(const RangeSet& ranges) {
   if (!writes_) return false;
-  TRY(Absorb(TRY(pager_.Seal())));
+  TRY(TakeWrites());
   return writes_->HasWritten(ranges);
 }
 
-Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
+Result<> TaskMemory::Finish(const RangeSet& dropped, TaskResult& result, const std::optional<Hash>& digest) {
   const PhaseScope phase(Phase::kMerging);
   writes_->Drop(dropped);
-  TRY(Absorb(pager_.TakeEvicted()));
+  for (OwnWrite& write : pager_.TakeEvicted()) {
+    TRY(Absorb(write));
+    TRY(writes_->FinishEvicted(write));
+  }
   TRY(pager_.Finish(&*writes_));
   Delta delta = TRY(std::move(*writes_).Finish());
-  if (own_blobs_.empty()) return delta;
-  for (const Edit& edit : delta.edits) {
+  const Hash last = rules_version_ < 15 ? Hash() : digest ? *digest : delta.last_writes.After(digest_);
+  PutIntoResult(std::move(delta), last, result);
+  if (own_blobs_.empty()) return {};
+  for (const Edit& edit : result.edits) {
     if (const Ref* ref = edit.bytes.ref()) own_blobs_.erase(ref->hash);
   }
   host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
-  return delta;
+  return {};
 }
 
 void TaskMemory::SaveRest(CheckpointWriter& writer) {
@@ -177,6 +194,22 @@ Result<> TaskMemory::WitnessAgain() {
   if (!first_discards_) return {};
   for (const Range& range : *first_discards_) TRY(host_.Witness(event::Discarded{range}));
   return {};
+}
+
+Hash FirstDigestOfChild(const Hash& parents, std::uint32_t index, const std::vector<Reducer>& reducers) {
+  return HashValues("child", parents, index, reducers);
+}
+
+void PutIntoResult(Delta delta, const Hash& digest, TaskResult& result) {
+  const auto& [floating, integer, bundles] = delta.contributions.Fields();
+  if (!(delta.patches.empty() && delta.edits.empty() && floating.empty() && integer.empty() && bundles.empty())) {
+    result.digest = digest;
+  }
+  result.patches = std::move(delta.patches);
+  result.edits = std::move(delta.edits);
+  result.net_changes = std::move(delta.net_changes);
+  result.contributions = std::move(delta.contributions);
+  result.frees = std::move(delta.frees);
 }
 
 Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs) {

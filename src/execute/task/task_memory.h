@@ -17,13 +17,15 @@ namespace tine {
 class TaskMemory {
  public:
   TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
-             TaskHost& host);
+             TaskHost& host, std::uint64_t rules_version = abi::kRulesVersion);
   Result<> Begin(const Ref& snapshot);
   // Once it has been restored from a checkpoint: tells a root's host of its events so far.
   Result<> WitnessAgain();
 
   // Takes in what the task's own code has written. Forks and joins come between this and Resume.
   Result<> Pause();
+  // The same, for a task that will not wait.
+  Result<> TakeWrites() { return Absorb(TRY(pager_.Seal())); }
   void Resume() { pager_.set_masks_matter(writes_ || history_.open_forks() > 0); }
 
   // `checked` are its patches again, open or not, for the history.
@@ -46,8 +48,11 @@ class TaskMemory {
   Result<bool> HasStored(std::span<const abi::Range> ranges);
   // The same for any write, at any size.
   Result<bool> HasWritten(const RangeSet& ranges);
-  // The end of a task that is not the root. Writes in `dropped` are left out.
-  Result<Delta> Finish(const RangeSet& dropped);
+  // For a task whose children ran inline: what it and they freed.
+  void NoteFreedInline(const Freed& freed) { writes_->NoteFreed(freed); }
+  // The end of a task that is not the root. Writes in `dropped` are left out. If its last writes were not all made
+  // since its last Pause, `digest` is what it would then have ended with.
+  Result<> Finish(const RangeSet& dropped, TaskResult& result, const std::optional<Hash>& digest = {});
 
   // Two tasks whose memory differs have different digests, provided that each merge is folded in by its caller.
   const Hash& digest() const { return digest_; }
@@ -55,7 +60,7 @@ class TaskMemory {
     digest_ = HashValues(purpose, digest_, values...);
   }
   // For a hash that could be made in advance. It takes one round of the hash function.
-  void ChainIntoDigest(const Hash& hash) { digest_ = HashBytes(BytesOf(std::array{digest_, hash})); }
+  void ChainIntoDigest(const Hash& hash) { digest_ = ChainDigest(digest_, hash); }
 
   Workspace& workspace() { return workspace_; }
   History& history() { return history_; }
@@ -63,11 +68,13 @@ class TaskMemory {
  private:
   void NoteFreed(const TaskId& author, const Freed& freed);
   Result<> Absorb(std::vector<OwnWrite> writes);
+  Result<> Absorb(OwnWrite& write);
   void SaveRest(CheckpointWriter& writer);
   bool RestoreRest(CheckpointReader& reader);
 
   Pager& pager_;
   TaskHost& host_;
+  const std::uint64_t rules_version_;
   Workspace workspace_;
   History history_;
   std::optional<WriteSet> writes_;                    // The root has none.
@@ -76,8 +83,14 @@ class TaskMemory {
   Hash digest_;
   // The root's, until its first fork. It has no other events by then.
   std::optional<std::vector<Range>> first_discards_;
-  TINE_CHECKPOINTED((digest_, workspace_, own_blobs_, first_discards_, pager_), (host_, history_, writes_, unshown_))
+  TINE_CHECKPOINTED((digest_, workspace_, own_blobs_, first_discards_, pager_), (host_, rules_version_, history_, writes_, unshown_))
 };
+
+// From rules 15: the digest that a child starts with, in a fork that was made at `parents`.
+Hash FirstDigestOfChild(const Hash& parents, std::uint32_t index, const std::vector<Reducer>& reducers = {});
+
+// Moves it into the result, but for `last_writes`. `digest` is the task's last, from rules 15.
+void PutIntoResult(Delta delta, const Hash& digest, TaskResult& result);
 
 // The root's snapshot: the program's initialised data.
 Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs);

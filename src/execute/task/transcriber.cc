@@ -43,6 +43,10 @@ Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
   return {};
 }
 
+bool Transcriber::TakesTextPlainly() const {
+  return routes_.empty() && own_text_bytes_ < kMostTextBytes / 2 && own_pieces_ < kMostPieces / 2;
+}
+
 Result<> Transcriber::AddChildText(const Transcript& child, OutFiles& files) {
   for (const TextPiece& piece : child.text) {
     const auto route = routes_.find(piece.stream);

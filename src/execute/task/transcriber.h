@@ -22,6 +22,8 @@ class Transcriber {
   Result<> AddOwnText(abi::Stream stream, ByteView text);
   // See abi::RouteText.
   void SetRoute(abi::Stream from, Route to) { routes_.insert_or_assign(from, std::move(to)); }
+  // Whether a few more MiB of text would all stay text, and be far from the limits.
+  bool TakesTextPlainly() const;
   Result<> AddChildText(const Transcript& child, OutFiles& files);
   void AddNames(ForkNames names) { transcript_.names.push_back(std::move(names)); }
   // With its warnings and names.

@@ -31,22 +31,6 @@ std::unique_ptr<Block> NewBaseline(const Block& contents) {
   return std::make_unique<Block>(contents);
 }
 
-// Calls `visit(offset, size_bytes)` for each run of neighbours.
-void ForEachRun(Pages pages, auto visit) {
-  for (std::uint32_t rest = pages; rest != 0;) {
-    const int first = std::countr_zero(rest);
-    const int count = std::countr_one(rest >> first);
-    visit(first * kPageBytes, count * kPageBytes);
-    rest &= ~0U << (first + count);
-  }
-}
-
-void CopyPages(Pages pages, const Block& from, Block& to) {
-  ForEachRun(pages, [&](std::uint64_t offset, std::uint64_t size_bytes) {
-    std::memcpy(&to[offset], &from[offset], size_bytes);
-  });
-}
-
 abi::Range PartOf(abi::Range range, std::uint64_t offset, std::uint64_t size_bytes) {
   return {range.begin + offset, range.begin + offset + size_bytes};
 }
@@ -61,6 +45,12 @@ Pages PagesEditedBy(const Edit& edit) {
 }
 
 }  // namespace
+
+void CopyPages(Pages pages, const Block& from, Block& to) {
+  ForEachRun(pages, [&](std::uint64_t offset, std::uint64_t size_bytes) {
+    std::memcpy(&to[offset], &from[offset], size_bytes);
+  });
+}
 
 void WritableBlock::Loaded(std::optional<Leaf> leaf) {
   if (leaf && leaf->is_zero()) {
@@ -252,11 +242,23 @@ bool WritableBlocks::Open(BlockIndex block, Pages pages) {
   WritableBlock& writable = entries_.at(block);
   const bool splits = writable.open_pages().all() == 0;
   const Pages opened = writable.open_pages().Open(splits && !may_split_blocks() ? kAllPages : pages);
-  ForEachRun(opened, [&](std::uint64_t offset, std::uint64_t size_bytes) {
-    sandbox_.MapScratch(PartOf(RangeOf(block), offset, size_bytes), ContentsOffset(*writable.slot()) + offset, true);
-    sandbox_.MapScratch(PartOf(MarksOf(block), offset, size_bytes), MarksOffset(*writable.slot()) + offset, false);
-  });
+  MapToWrite(block, opened);
   return opened != 0;
+}
+
+void WritableBlocks::SetOpen(BlockIndex block, Pages pages) {
+  OpenPages& open = entries_.at(block).open_pages();
+  Protect(block, open.all() & ~pages);
+  MapToWrite(block, pages & ~open.all());
+  open.Set(pages);
+}
+
+void WritableBlocks::MapToWrite(BlockIndex block, Pages pages) {
+  ForEachRun(pages, [&](std::uint64_t offset, std::uint64_t size_bytes) {
+    const std::uint32_t slot = *entries_.at(block).slot();
+    sandbox_.MapScratch(PartOf(RangeOf(block), offset, size_bytes), ContentsOffset(slot) + offset, true);
+    sandbox_.MapScratch(PartOf(MarksOf(block), offset, size_bytes), MarksOffset(slot) + offset, false);
+  });
 }
 
 void WritableBlocks::CloseUnusedPages() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <map>
 #include <memory>
 #include <optional>
@@ -22,6 +23,18 @@ namespace tine {
 inline const Block& ContentsOf(const Frame& frame) {
   return frame.blob.bytes().empty() ? ZeroBlock() : *reinterpret_cast<const Block*>(frame.blob.bytes().data());
 }
+
+// Calls `visit(offset, size_bytes)` for each run of neighbours.
+void ForEachRun(Pages pages, auto visit) {
+  for (std::uint32_t rest = pages; rest != 0;) {
+    const int first = std::countr_zero(rest);
+    const int count = std::countr_one(rest >> first);
+    visit(first * kPageBytes, count * kPageBytes);
+    rest &= ~0U << (first + count);
+  }
+}
+
+void CopyPages(Pages pages, const Block& from, Block& to);
 
 // A block that a sandbox can write. Its contents and marks are in the sandbox's scratch file, which the node sees too.
 // Being writable means nothing by itself: what was written is found by looking at the marks and the baseline.
@@ -127,6 +140,8 @@ class WritableBlocks {
   void MapMarks(BlockIndex group);
   // Lets these pages of a mapped block be written, by the sandbox or the node. False if they could be already.
   bool Open(BlockIndex block, Pages pages);
+  // Makes just these pages writable. Those that it closes must have no marks.
+  void SetOpen(BlockIndex block, Pages pages);
   // Only while no block has marks, or differs from its baseline.
   void CloseUnusedPages();
   bool IsIdle(const WritableBlock& block) const;
@@ -148,6 +163,7 @@ class WritableBlocks {
   std::uint64_t MarksOffset(std::uint32_t slot) const { return sandbox_.scratch().size() / 2 + slot * kBlockBytes; }
   void Unmap(BlockIndex block);
   void Protect(BlockIndex block, Pages pages);
+  void MapToWrite(BlockIndex block, Pages pages);
 
   Sandbox& sandbox_;
   WindowShare share_;  // Its size is the number of slots that have been used.

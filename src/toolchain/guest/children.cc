@@ -154,7 +154,7 @@ void AddFailure(std::vector<TaskFailed>& failures, const Fork& fork, const Repor
 }
 
 PrivateVector<char> CallJoin(abi::Join join) {
-  std::array<char, 256> room;
+  std::array<char, 1024> room;
   join.room = ArrayOf(room);
   SendFrees();
   ForgetStoredFiles();

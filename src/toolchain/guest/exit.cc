@@ -166,7 +166,7 @@ void ExitWithStatus(int status) {
 
 void FinishChild(std::span<const char> value) {
   if (HasAborted()) FailTask("");
-  CheckTimeoutNow();
+  CheckChildsTimeout();
   CheckNoErrorWasCounted();
   CheckNamedContainers();
   WriteChildsProfile();

@@ -78,6 +78,10 @@ void CheckTimeoutNow() {
   if (slices.are_counted) EndSlice(/*has_grace=*/false);
 }
 
+void CheckChildsTimeout() {
+  if (slices.are_counted && (Counter().slices != 0 || WorkLeft() < slices.end)) CheckTimeoutNow();
+}
+
 void EndIfTimedOut() {
   if (slices.overdue != 0 && slices.are_counted) EndInParentProcess([] { CallNode(Call::kTimedOut, ticks()); });
 }

@@ -18,6 +18,8 @@ void CheckTimeout();
 // The same, for a wait that does no work, and as the task ends: it may have overrun in code that counts nothing. It
 // ends the slice.
 void CheckTimeoutNow();
+// As a child ends. One that is still in its first slice logs nothing: if it has overrun, its node stops an ancestor.
+void CheckChildsTimeout();
 // If that was put off. See stream_calls.h.
 void EndIfTimedOut();
 

@@ -5,6 +5,9 @@
 #define CLEAN_FLAGS 0x202
 #define X87_INCOMPLETE 0x400  // C2.
 #define VECTOR_STATE 0xe7  // x87, SSE, AVX and AVX-512, as far as the processor has them.
+#define CALLERS_VECTORS 7    // x87, SSE and AVX.
+#define CALLERS_REGISTERS 832  // Their offset in a Caller,
+#define CALLER_BYTES 896       // and its size.
 #define FRAME_BYTES 4096   // The kernel's, for a signal. It takes 3.4 KiB with AVX-512.
 #define STACK_BYTES 1024   // What the monitor's own calls take.
 #define MOST_NESTED_SIGNALS 6
@@ -35,11 +38,20 @@
   .section .text.gate, "ax"
 Gate:
   mov %rsp, program_stack(%rip)
+  .set at, CALLERS_REGISTERS
+  .irp register, rbx, rbp, r12, r13, r14, r15, rsp
+  mov %\register, control+at(%rip)
+  .set at, at + 8
+  .endr
+  mov $CALLERS_VECTORS, %eax
+  xor %edx, %edx
+  xsave64 control(%rip)
   lea stack_top(%rip), %rsp
   cld
   call OnGateCall
   test %edx, %edx
   jnz TrapInGate
+LeaveGate:
   mov %rax, %rdx
   lea stack(%rip), %rdi
   mov %rsp, %rcx
@@ -52,7 +64,7 @@ Gate:
   ret
 
   .text
-  .globl _start, EnterProgram, RawSyscall, ReturnFromSignal, stand_in, return_flags
+  .globl _start, EnterProgram, ReturnToCaller, RawSyscall, ReturnFromSignal, stand_in, return_flags
   .globl ReturnFromSignalEnd, Resume, ResumeWiped, ResumeEnd
   .globl resume_at, signals_have_nested, signal_stack, signal_stack_top
   .globl StoreX87Environment, StoreX87Status, LoadX87Status, Remainder, NearestRemainder, LoadMxcsr
@@ -75,6 +87,25 @@ EnterProgram:
   mov %r9, %rsp
   zero eax, ebx, ecx, ebp, r8d, r9d, r10d, r11d, r12d, r13d, r14d, r15d
   jmp *program_entry(%rip)
+
+ReturnToCaller:
+  lea stack_top(%rip), %rsp
+  mov %rdi, %r8
+  wipe_signal_stack -FRAME_BYTES+signal_stack_top(%rip), variables_end(%rip)
+  mov $CALLERS_VECTORS, %eax
+  xor %edx, %edx
+  xrstor64 control(%rip)
+  .set at, CALLERS_REGISTERS
+  .irp register, rbx, rbp, r12, r13, r14, r15, rax
+  mov control+at(%rip), %\register
+  .set at, at + 8
+  .endr
+  mov %rax, program_stack(%rip)
+  lea control(%rip), %rdi
+  lea control+CALLER_BYTES(%rip), %rcx
+  wipe
+  mov %r8, %rax
+  jmp LeaveGate
 
 // With the stack and the preserved registers as the gate found them.
 TrapInGate:

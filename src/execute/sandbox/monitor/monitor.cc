@@ -10,6 +10,9 @@ namespace {
 constexpr abi::Address kVsyscallPage = 0xffff'ffff'ff60'0000;
 constexpr std::uint16_t kX87ConditionBits = 0x4700;
 
+static_assert(__builtin_offsetof(Control, caller) == 0 && __builtin_offsetof(Caller, registers) == 832 &&
+              sizeof(Caller) == 896);  // As entry.S has them.
+
 abi::Address thread_pointer = 0;
 Listener listener;
 bool is_tray_open = true;
@@ -263,6 +266,11 @@ Order ReportAndWait(Report::Event event) {
   SetTrayOpen(false);
   if (control.hands_over) control.report_bell.ringer_cpu.store(0, std::memory_order_relaxed);
   SetThreadPointer(order.thread_pointer);
+  if (order.action == Order::Action::kReturnToCaller) {
+    ClearRegisters();
+    ReturnToCaller(order.values[0]);
+  }
+  Clear(reinterpret_cast<abi::Address>(&control.caller), sizeof control.caller);
   if (order.action != Order::Action::kEnter) return order;
   ClearRegisters();
   EnterProgram(order.values[0], order.values[1], order.target, order.stack);

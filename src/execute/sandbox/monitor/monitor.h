@@ -21,6 +21,8 @@ extern Control control;  // The last thing in the monitor's memory.
 long RawSyscall(long a, long b, long c, long d, long e, long f, long number);
 // Leaves nothing in any register of what ran before, and abandons any fault or gate call that is under way.
 [[noreturn]] void EnterProgram(std::uint64_t first, std::uint64_t second, abi::Address function, abi::Address stack);
+// Likewise, but it returns `value` to control.caller, which it clears.
+[[noreturn]] void ReturnToCaller(std::uint64_t value);
 // A wild load can land in the monitor, and must find nothing that depends on the host or on earlier stops. So every way
 // out wipes the stack that it used. These two may be started again from any instruction.
 void ReturnFromSignal();  // Wipes what lies below the signal's frame.
