@@ -42,8 +42,9 @@ def _address_of(offset, areas):
 class Batch:
     """`task_class` is the model: machine.Task, or a deliberately wrong variant."""
 
-    def __init__(self, seed, task_class=Task):
+    def __init__(self, seed, task_class=Task, is_plain=False):
         self.seed = seed
+        self._is_plain = is_plain
         chance = random.Random(seed)
         self._scripts, self._text, self._steps = [], "", []
         for index in range(SCRIPTS_THAT_END_WELL):
@@ -55,7 +56,7 @@ class Batch:
         """Draws scripts until one has a few steps and a definite answer of the wanted kind."""
         window = choose_window(chance)
         while True:
-            script = Generator(chance, window).script()
+            script = Generator(chance, window, self._is_plain).script()
             try:
                 prediction = predict(script)
             except Unspecified:
@@ -68,10 +69,10 @@ class Batch:
         self._steps += prediction.steps
         self._conflict = prediction.conflict
 
-    def start(self, tine, interpreter, *flags, arguments=()):
+    def start(self, tine, interpreter, *flags, arguments=(), env=None):
         path = tine.folder / f"scripts-{self.seed}"
         path.write_bytes(encode(self._scripts))
-        return tine.start_run(*flags, "--seed", 1, "--input", f"scripts={path}", interpreter, "--", *arguments)
+        return tine.start_run(*flags, "--seed", 1, "--input", f"scripts={path}", interpreter, "--", *arguments, env=env)
 
     def check(self, outcome, steps):
         where = f"seed {self.seed}; to see it again, use the command below\n{outcome}"

@@ -36,7 +36,9 @@ def choose_window(random):
 class Generator:
     """Each task mostly keeps to a lane, a set of stripes. So neighbouring writes are common, and overlaps happen."""
 
-    def __init__(self, random, window):
+    def __init__(self, random, window, is_plain=False):
+        """If it `is_plain`, no task fails or has reducers, so that whole trees can run inline."""
+        self._is_plain = is_plain
         self._random = random
         self._window = window
         self._stripe = random.choice([1, 1, 2, 3, 4, 8])
@@ -108,7 +110,7 @@ class Generator:
         count = 1 if single else min(self._random.choice([0, 1, 2, 2, 3, 5]), self._tasks_left)
         self._tasks_left -= count
         only = [self._anywhere() if self._chance(0.7) else range(0) for _ in range(2)] if self._chance(0.2) else None
-        reducers = self._random.sample(self._reducers, self._random.choice([0, 0, 0, 1, 1, 3]))
+        reducers = self._random.sample(self._reducers, 0 if self._is_plain else self._random.choice([0, 0, 0, 1, 1, 3]))
         return Fork(single, only, reducers, [self._body(depth + 1, reducers) for _ in range(count)])
 
     def _body(self, depth, reducers):
@@ -142,6 +144,6 @@ class Generator:
                 body.append(Store(reducer.offset, len(reducer.place), 1, 0, self._value()))
         last_joins = [Join(fork, True) for fork, count in enumerate(unjoined) if count and self._chance(0.9)]
         body += random.sample(last_joins, len(last_joins))
-        if depth > 0 and self._chance(0.1):
+        if depth > 0 and not self._is_plain and self._chance(0.1):
             body.insert(random.randint(0, len(body)), Fail(random.randrange(len(FAILURES))))
         return body

@@ -3,13 +3,13 @@
 #include <csignal>
 
 #include "execute/program/instruction.h"
+#include "execute/task/fork_calls.h"
 #include "execute/task/inline_forks.h"
 #include "execute/task/tool_calls.h"
 
 namespace tine {
 namespace {
 
-constexpr std::uint64_t kMostChildren = TaskId::kSecondTry - 1;
 constexpr std::size_t kMostProtections = 1 << 16;  // Linux allows about as many mappings.
 constexpr std::chrono::milliseconds kLongestHoldOfText{100};
 constexpr std::uint32_t kMostCrashes = 32;
@@ -17,7 +17,6 @@ constexpr std::uint64_t kMostReasonBytes = 64 << 10;
 constexpr std::uint64_t kMostExplanationBytes = 1024;
 constexpr std::uint64_t kMostBytesPerLoggedRead = 1 << 20;
 constexpr std::uint64_t kMostLiveReadBytes = 256 << 20;  // A device may have no end.
-constexpr std::uint64_t kMostReducedBytes = 4ULL << 30;  // A fork fills each block of them, and cannot be interrupted.
 
 Result<std::optional<Stop>> Next(Result<Stop> stop) { return TRY(std::move(stop)); }
 
@@ -259,13 +258,13 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       TRY(RouteText(TRY(guest_.Read<abi::RouteText>(arguments))));
       return 0;
     case kFindInput:
-      return FindInput(arguments);
+      return file_calls_.FindInput(arguments);
     case kListFiles:
-      return ListFiles(TRY(guest_.Read<abi::Folder>(arguments)));
+      return AnswerWithList(TRY(file_calls_.ListFiles(TRY(guest_.Read<abi::Folder>(arguments)))));
     case kLookUp:
-      return LookUp(TRY(guest_.Read<abi::LookUp>(arguments)));
+      return file_calls_.LookUp(TRY(guest_.Read<abi::LookUp>(arguments)));
     case kListFolder:
-      return ListFolder(TRY(guest_.Read<abi::LookUp>(arguments)));
+      return AnswerWithList(TRY(file_calls_.ListFolder(TRY(guest_.Read<abi::LookUp>(arguments)))));
     case kNoteTold:
     case kFileSize:
     case kResizeFile:
@@ -274,7 +273,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kReadFile:
     case kRemoveFile:
     case kRenameFile:
-      return AccessFile(call, TRY(guest_.Read<abi::FileAccess>(arguments)));
+      return file_calls_.Access(call, TRY(guest_.Read<abi::FileAccess>(arguments)));
     case kRandom:
       return std::bit_cast<std::array<std::uint64_t, 4>>(test_.RandomSource(random_calls_++))[0];
     case kNow:
@@ -420,50 +419,17 @@ Result<> Attempt::TryInline(const abi::Fork& fork) {
 }
 
 Result<> Attempt::Fork(const abi::Fork& fork) {
-  if (fork.count > kMostChildren || fork.first_child > kMostChildren - fork.count) {
-    throw TaskFault{fmt::format("a task cannot fork more than {} children", kMostChildren)};
-  }
-  ForkSpec spec{
-      .parent = id_,
-      .first_child = static_cast<std::uint32_t>(fork.first_child),
-      .count = static_cast<std::uint32_t>(fork.count),
-      .argument = fork.argument,
-      .thread_pointer = stage_.thread_pointer,
-      .keep = TRY(guest_.ReadRanges(fork.keep)),
-  };
-  std::uint64_t reduced_bytes = 0;
-  for (const abi::Reducer& given : TRY(guest_.Read(fork.reducers))) {
-    const Reducer reducer{given.place, given.op, given.element};
-    if (!reducer.Valid() || !stage_.map.IsWritable(reducer.place, id_.depth())) {
-      throw TaskFault{"a reducer's place is not writable memory"};
-    }
-    if ((reduced_bytes += reducer.place.size()) > kMostReducedBytes) {
-      throw TaskFault{fmt::format("a fork's reducers cover more than {} GiB", kMostReducedBytes >> 30)};
-    }
-    if (!reducer.place.empty()) spec.reducers.push_back(reducer);
-  }
-  if (!PlacesOf(spec.reducers).Valid()) throw TaskFault{"the places of two reducers overlap"};
+  ForkSpec spec = TRY(ReadFork(guest_, stage_.map, id_, fork));
+  spec.thread_pointer = stage_.thread_pointer;
   children_.nested_forks().set_max_ticks(fork.max_ticks);
   return children_.Fork(std::move(spec));
 }
 
 Result<> Attempt::ForkWithHints(const abi::ForkWithHints& given) {
-  const std::string text = TRY(guest_.ReadText(given.names));
-  const std::vector<double> costs = TRY(guest_.Read(given.costs));
-  const auto name_count = static_cast<std::size_t>(std::ranges::count(text, '\0'));
-  if (std::max(name_count, costs.size()) != given.fork.count) {
-    throw TaskFault{"the task described other children than it forked"};
-  }
-  TRY(MakeRoom(given.fork.count * (sizeof(ChildHint) + sizeof(std::string))));
-  std::vector<ChildHint> hints(given.fork.count);
-  ForkNames names{id_.Name(), static_cast<std::uint32_t>(given.fork.first_child)};
-  for (std::size_t i = 0, offset = 0; i < name_count; offset += hints[i++].name.size() + 1) {
-    hints[i].name = names.names.emplace_back(&text[offset]);
-  }
-  for (std::size_t i = 0; i < costs.size(); ++i) hints[i].cost = costs[i];
+  auto [hints, names] = TRY(ReadHints(guest_, id_, given));
   host_.DescribeChildren(hints);
   TRY(Fork(given.fork));
-  if (name_count == 0) return {};
+  if (names.names.empty()) return {};
   transcriber_.AddNames(std::move(names));
   return transcriber_.Publish();
 }
@@ -572,73 +538,6 @@ Result<> Attempt::RouteText(const abi::RouteText& route) {
   if (route.kind == abi::RouteText::kToEndOfFile) to = TRY(guest_.ReadName(route.file));
   transcriber_.SetRoute(route.from, std::move(to));
   return {};
-}
-
-Result<std::uint64_t> Attempt::FindInput(Address arguments) {
-  const AddressMap::Input* input =
-      stage_.map.FindInput(TRY(guest_.ReadName(TRY(guest_.Read<abi::FindInput>(arguments)).name)));
-  if (input == nullptr) return 0;
-  TRY(guest_.Write(arguments + offsetof(abi::FindInput, bytes), BytesOf(input->bytes)));
-  return 1;
-}
-
-Result<std::uint64_t> Attempt::ListFiles(abi::Folder folder) {
-  if (folder != abi::Folder::kIn) return AnswerWithList(TRY(files_.Names()));
-  std::vector<std::string> names;
-  for (const AddressMap::Input& input : stage_.map.inputs()) names.push_back(input.name);
-  return AnswerWithList(names);
-}
-
-Result<std::uint64_t> Attempt::LookUp(const abi::LookUp& wanted) {
-  const std::string name = TRY(guest_.ReadName(wanted.name));
-  return wanted.folder == abi::Folder::kIn ? stage_.map.LookUpInput(name) : TRY(files_.LookUp(name));
-}
-
-Result<std::uint64_t> Attempt::ListFolder(const abi::LookUp& wanted) {
-  const std::string folder = TRY(guest_.ReadName(wanted.name));
-  std::set<std::string> names;
-  if (wanted.folder == abi::Folder::kIn) {
-    stage_.map.ListInputs(folder, names);
-  } else {
-    TRY(files_.List(folder, names));
-  }
-  return AnswerWithList({names.begin(), names.end()});
-}
-
-Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess& access) {
-  const std::string name = TRY(guest_.ReadName(access.name));
-  if (call == abi::Call::kFileSize) return TRY(files_.Size(name)).value_or(abi::kNoFile);
-  if (call == abi::Call::kNoteTold) return TRY(files_.NoteTold(name, access.offset)) ? 1 : 0;
-  if (call == abi::Call::kRemoveFile) return TRY(files_.Remove(name)) ? 1 : 0;
-  if (call == abi::Call::kRenameFile) return TRY(files_.Rename(name, TRY(guest_.ReadName(access.data)))) ? 1 : 0;
-  if (call == abi::Call::kReadFile) return ReadFile(name, access.offset, access.data);
-
-  std::uint64_t offset = access.offset;
-  if (call == abi::Call::kResizeFile) {
-    TRY(TRY(files_.Make(name, offset, /*kept_bytes=*/offset))->Resize(offset));
-    return 0;
-  }
-  if (call == abi::Call::kWriteOrAppend && TRY(files_.EndsInherited(name, offset))) {
-    TRY(guest_.ForEachPiece(access.data, [&](ByteView piece) { return files_.Append(name, piece); }));
-    return access.data.size;
-  }
-  DraftFile* file = TRY(files_.Make(name, std::max({offset, access.data.size, offset + access.data.size})));
-  TRY(guest_.ForEachPiece(
-      access.data, [&](ByteView piece) { return file->Write(std::exchange(offset, offset + piece.size()), piece); }));
-  return access.data.size;
-}
-
-Result<std::uint64_t> Attempt::ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into) {
-  std::uint64_t done = 0;
-  while (done < into.size) {
-    TRY(host_.AwaitTurn());
-    const Blob some = TRY(files_.ReadSome(name, offset + done));
-    if (some.bytes().empty()) break;
-    const ByteView piece = some.bytes().first(std::min(some.bytes().size(), into.size - done));
-    TRY(guest_.Write(into.address + done, piece));
-    done += piece.size();
-  }
-  return done;
 }
 
 Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {

@@ -7,6 +7,7 @@
 #include "execute/task/children.h"
 #include "execute/task/clock_lease.h"
 #include "execute/task/early_commits.h"
+#include "execute/task/file_calls.h"
 #include "execute/task/guest_memory.h"
 #include "execute/task/inspector.h"
 #include "execute/task/outbox.h"
@@ -86,12 +87,6 @@ class Attempt {
   Result<> WriteText(const abi::WriteText& write);
   Result<> Warn(const abi::Warn& warn);
   Result<> RouteText(const abi::RouteText& route);
-  Result<std::uint64_t> FindInput(Address arguments);
-  Result<std::uint64_t> ListFiles(abi::Folder folder);
-  Result<std::uint64_t> LookUp(const abi::LookUp& wanted);
-  Result<std::uint64_t> ListFolder(const abi::LookUp& wanted);
-  Result<std::uint64_t> AccessFile(abi::Call call, const abi::FileAccess& access);
-  Result<std::uint64_t> ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into);
   Result<std::uint64_t> ReadLive(const abi::ReadLive& read);
   Result<std::uint64_t> UseTool(abi::UseTool use);
   Result<> WhileToolWorks();
@@ -134,6 +129,7 @@ class Attempt {
   GuestMemory guest_;
   TaskMemory memory_;
   OutFiles files_;
+  FileCalls file_calls_{guest_, stage_.map, files_, host_};
   Transcriber transcriber_;
   Children children_;
   Rollback rollback_{*stage_.context.program, stage_.map, stage_.pager, id_.depth()};
@@ -172,7 +168,7 @@ class Attempt {
   WorkClock work_{*stage_.sandbox};
   TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
                      cpu_time_then_, node_time_then_, is_outbox_open_, processor_clock_, crashes_),
-                    (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
+                    (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, file_calls_, children_, rollback_,
                      tools_, pacer_, text_held_until_, ended_, has_tried_inline_, keeper_, work_, test_, cpu_clock_then_, outbox_,
                      previewed_bytes_, next_preview_, clock_, position_reader_, progress_, thread_clock_then_))
 };

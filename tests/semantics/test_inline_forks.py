@@ -1,0 +1,95 @@
+"""Nobody can tell whether a fork ran inline: not by any hash, report, replay or debugger.
+
+The oracle is the same program with a heartbeat of 0, where every task has a sandbox of its own; and the plain model.
+Set TINE_MODEL_SEED to try other programs.
+"""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster
+from model.batch import INTERPRETER, Batch
+
+FIRST_SEED = int(os.environ.get("TINE_MODEL_SEED", 0))
+FOREST = Path(__file__).resolve().parents[1] / "model/forest.cc"
+NEVER, TINY, SMALL, HUGE = ({"TINE_HEARTBEAT_US": str(beat)} for beat in (0, 150, 1500, 100_000_000))
+
+
+def forest(seed):
+    """Its arguments."""
+    return ["--", seed, 12, (10, 40, 10**9)[seed % 3], *(["conflict"] if seed % 4 == 3 else [])]
+
+
+@pytest.mark.parametrize("first", range(FIRST_SEED, FIRST_SEED + 24, 6))
+def test_the_model_holds_with_a_tiny_heartbeat_and_a_huge_one(first, tine, compile_program):
+    for seed in range(first, first + 6):
+        batch, answers = Batch(seed, is_plain=seed % 3 != 0), []
+        for beat in (NEVER, TINY, HUGE):
+            outcome = batch.start(tine, compile_program(INTERPRETER), "--slots", 1 + seed % 2, env=beat).wait()
+            batch.check(outcome, tine.steps(outcome.result["run"]))
+            answers.append(outcome.answer)
+        assert answers[1:] == answers[:-1], f"seed {seed}"
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + 12))
+def test_a_forest_has_one_answer_and_replays_whatever_the_heartbeat(seed, tine, compile_program):
+    flags = ("--seed", 1, "--slots", 2, *(("--memory", "64M") if seed % 5 == 0 else ()), compile_program(FOREST))
+    expected = tine.run(*flags, *forest(seed), env=NEVER)
+    assert expected.result["status"] in ("ok", "conflict"), expected
+    for beat in (TINY, SMALL, {}, HUGE):
+        outcome = tine.run(*flags, *forest(seed), env=beat)
+        assert outcome.answer == expected.answer, beat
+    # That compares each tree's result with the one in the trail, byte for byte.
+    for step in tine.steps(outcome.result["run"]):
+        if step["task"].count(".") == 1:
+            tine.check("replay", outcome.result["run"], "--task", step["task"])
+
+
+def test_trees_that_do_nothing_rare_do_run_inline(tine, compile_program):
+    stats = tine.run(compile_program(FOREST), *forest(2), env=HUGE).result["stats"]
+    assert stats["attempts"] < stats["tasks"] / 2
+
+
+TREE = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <string>
+int leaves[8];
+std::string Walk(int first, int count) {
+  if (count == 1) return leaves[first] = 100 + first, std::to_string(first);
+  auto low = tine::fork([=] { return Walk(first, count / 2); });
+  auto high = tine::fork([=] { return Walk(first + count / 2, count / 2); });
+  const std::string text = low.join();
+  return text + high.join();
+}
+int main() { puts(Walk(0, 8).c_str()); }
+"""
+
+
+def test_the_tools_reach_an_inline_task(tine, compile_program):
+    outcome = tine.run(compile_program(TREE, "-O0", "-g"), env=HUGE)
+    run, task = outcome.result["run"], "0.1.0.1"
+    assert (outcome.stdout, outcome.result["stats"]["attempts"]) == ("01234567\n", 3), outcome
+    (step,) = (step["step"] for step in tine.steps(run) if step["task"] == task)
+
+    leaves = tine("peek", run, "--step", step, "leaves", "--raw").stdout.encode()
+    assert list(leaves[::4]) == [0, 0, 0, 0, 104, 105, 0, 0]
+    blamed = [json.loads(line)["task"] for line in tine.check("blame", run, "leaves[5]", "--json").splitlines()]
+    assert blamed == [task, "0.1.0", "0.1"]
+    tine.check("replay", run, "--task", task)
+    commands = ("-batch", "-ex", "break Walk", "-ex", "continue", "-ex", "print first")
+    assert "= 5" in tine.check("debug", run, "--task", task, "--", *commands)
+
+
+def test_forests_have_the_same_answers_on_a_cluster_that_loses_a_node(tine, compile_program, tmp_path):
+    program, seeds = compile_program(FOREST), range(FIRST_SEED, FIRST_SEED + 4)
+    expected = [tine.run("--seed", 1, program, *forest(seed), env=NEVER).answer for seed in seeds]
+    with Cluster(tmp_path / "c") as cluster:
+        cluster.env |= SMALL
+        cluster.up(5, "--slots", 1)
+        started = [cluster.start_run("--seed", 1, program, *forest(seed)) for seed in seeds]
+        cluster.kill(cluster.lead_of(started[0].run_id()))
+        assert [running.wait().answer for running in started] == expected
