@@ -46,7 +46,7 @@ void Expand(std::span<const WrittenLine> lines, BlockChanges& changes, Block& co
 struct OwnWrite {
   Mask stored;
   Mask changed;
-  Edit edit;  // Covers both.
+  Edit edit;    // Covers both.
   Hash digest;  // See DigestOfWrites.
   TINE_CHECKPOINTED((stored, changed, edit, digest), ())
 

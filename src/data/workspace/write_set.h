@@ -110,7 +110,7 @@ class WriteSet {
   RangeSet integer_;
   std::uint32_t siblings_;
   bool parent_has_a_parent_;
-  bool is_canonical_;              // From rules 15.
+  bool is_canonical_;               // From rules 15.
   std::optional<RangeSet> wanted_;  // After Drop, if there are reducers: `keep_` with their places.
   MergedSize merged_size_;
   std::map<BlockIndex, Written> written_;
@@ -119,8 +119,9 @@ class WriteSet {
   std::vector<Lines> lined_blocks_;
   std::vector<WrittenLine> lines_;
   Delta delta_;
-  TINE_CHECKPOINTED((written_, freed_), (workspace_, start_, keep_, floating_, integer_, siblings_,
-                                         parent_has_a_parent_, is_canonical_, wanted_, merged_size_, held_, lined_blocks_, lines_, delta_))
+  TINE_CHECKPOINTED((written_, freed_),
+                    (workspace_, start_, keep_, floating_, integer_, siblings_, parent_has_a_parent_, is_canonical_,
+                     wanted_, merged_size_, held_, lined_blocks_, lines_, delta_))
 };
 
 }  // namespace tine

@@ -72,10 +72,10 @@ struct Change {
 
 struct Order {
   enum class Action : std::uint32_t {
-    kWait,    // Only make the changes.
-    kEnter,   // Jump to `target` on `stack`, with `values` as the arguments.
-    kReturn,  // From the gate, with values[0].
-    kResume,  // From a fault, with Control::registers.
+    kWait,            // Only make the changes.
+    kEnter,           // Jump to `target` on `stack`, with `values` as the arguments.
+    kReturn,          // From the gate, with values[0].
+    kResume,          // From a fault, with Control::registers.
     kReturnToCaller,  // After any stop: as kReturn, but from the call of Control::caller.
 
     // For a checkpoint. Each reports a fault, without running the program.

@@ -185,7 +185,8 @@ Result<Stop> Sandbox::Enter(abi::Address function, abi::Address stack_top, std::
 }
 
 Result<Stop> Sandbox::Return(std::uint64_t value) {
-  return Run({.action = has_other_caller_ ? Order::Action::kReturnToCaller : Order::Action::kReturn, .values = {value}});
+  return Run(
+      {.action = has_other_caller_ ? Order::Action::kReturnToCaller : Order::Action::kReturn, .values = {value}});
 }
 
 void Sandbox::SetCaller(const monitor::Caller& caller) {

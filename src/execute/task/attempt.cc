@@ -48,7 +48,8 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   keeper_ = keeper;
   if (const auto kept = host_.MayRunInline() ? stage_.context.inline_results->TakeResultOf(id_) : nullptr;
       kept && kept->first_digest == memory_.digest()) {
-    if (std::optional<TaskResult> result = TRY(kept->ToTaskResult(task_, memory_.workspace()))) return *std::move(result);
+    if (std::optional<TaskResult> result = TRY(kept->ToTaskResult(task_, memory_.workspace())))
+      return *std::move(result);
   }
   TRY(memory_.Begin(snapshot_));
   if (const std::uint64_t usual_bytes = stage_.context.job.stack_bytes; stage_.map.stack_bytes() != usual_bytes) {

@@ -168,9 +168,10 @@ class Attempt {
   WorkClock work_{*stage_.sandbox};
   TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
                      cpu_time_then_, node_time_then_, is_outbox_open_, processor_clock_, crashes_),
-                    (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, file_calls_, children_, rollback_,
-                     tools_, pacer_, text_held_until_, ended_, has_tried_inline_, keeper_, work_, test_, cpu_clock_then_, outbox_,
-                     previewed_bytes_, next_preview_, clock_, position_reader_, progress_, thread_clock_then_))
+                    (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, file_calls_, children_,
+                     rollback_, tools_, pacer_, text_held_until_, ended_, has_tried_inline_, keeper_, work_, test_,
+                     cpu_clock_then_, outbox_, previewed_bytes_, next_preview_, clock_, position_reader_, progress_,
+                     thread_clock_then_))
 };
 
 }  // namespace tine

@@ -8,7 +8,8 @@ constexpr std::uint64_t kMostReducedBytes = 4ULL << 30;  // A fork fills each bl
 
 }  // namespace
 
-Result<ForkSpec> ReadFork(const GuestMemory& guest, const AddressMap& map, const TaskId& parent, const abi::Fork& fork) {
+Result<ForkSpec> ReadFork(const GuestMemory& guest, const AddressMap& map, const TaskId& parent,
+                          const abi::Fork& fork) {
   if (fork.count > kMostChildren || fork.first_child > kMostChildren - fork.count) {
     throw TaskFault{fmt::format("a task cannot fork more than {} children", kMostChildren)};
   }

@@ -84,7 +84,8 @@ Result<TaskResult> InlineForks::Run(const abi::Fork& first) {
       continue;
     }
     const auto* fault = std::get_if<PageFault>(&*stop);
-    if (std::holds_alternative<Crash>(*stop) || (fault != nullptr && !TRY(window_.Fault(fault->address, fault->write)))) {
+    if (std::holds_alternative<Crash>(*stop) ||
+        (fault != nullptr && !TRY(window_.Fault(fault->address, fault->write)))) {
       throw Promotion();
     }
     if (host_.node.IsParked() || host_.stage.pager.MustShrink()) throw Promotion{.recurs = false};
@@ -212,7 +213,8 @@ Result<> InlineForks::OpenFork(const abi::Fork& call) {
 }
 
 std::vector<InlineForks::Fork>::iterator InlineForks::FindFork(std::uint64_t first_child) {
-  const auto found = std::ranges::find(task().forks, first_child, [](const Fork& fork) { return fork.call.first_child; });
+  const auto found =
+      std::ranges::find(task().forks, first_child, [](const Fork& fork) { return fork.call.first_child; });
   if (found == task().forks.end()) throw Promotion();
   return found;
 }
@@ -246,8 +248,8 @@ Result<std::optional<Stop>> InlineForks::GoOnJoining() {
     tasks_.push_back(
         {.id = std::move(id), .first_digest = digest, .digest = digest, .reach = fork.reach, .begin = log_.end()});
     window_.SetReach(task().reach);
-    return TRY(sandbox_.Enter(host_.stage.context.program->descriptor().start_child,
-                              abi::StackAt(fork.reach.depth).end, fork.call.argument, index));
+    return TRY(sandbox_.Enter(host_.stage.context.program->descriptor().start_child, abi::StackAt(fork.reach.depth).end,
+                              fork.call.argument, index));
   }
   log_.RollForward(fork.position);
   window_.SetReach(parent.reach);
@@ -261,7 +263,7 @@ Result<std::uint64_t> InlineForks::MergeEnded() {
   Fork& fork = *parent.joining;
   Bytes reports;
   for (UndoLog::Merger merger(log_, fork.position, std::span(parent.frees).subspan(fork.earlier_frees));
-       Child& child : parent.ended) {
+       Child & child : parent.ended) {
     const TaskResult& result = child.result->rest;
     for (const auto& [block, line] : child.result->lines) {
       parent.merged.Add(block, std::popcount(line.stored | line.changed));

@@ -9,7 +9,7 @@ namespace tine {
 namespace {
 
 constexpr std::uint32_t kLineBytes = WrittenLine::kBytes;
-constexpr std::size_t kMostMirrors = 128;      // Each can take 32 mappings.
+constexpr std::size_t kMostMirrors = 128;        // Each can take 32 mappings.
 constexpr std::size_t kMostInheritedSlots = 32;  // More are closed, and opened as they are needed.
 // To close a page and open it again costs about as much as this many looks at it.
 constexpr std::uint16_t kLooksAtWrittenPage = 96;
@@ -23,7 +23,9 @@ bool IsProgramsHeap(BlockIndex block) {
 // A bit for each line of a page that may have marks, or differ from its twin.
 std::uint64_t FindSuspectLines(const std::uint8_t* contents, const std::uint8_t* twin, const std::uint8_t* marks) {
   constexpr std::uint32_t kLinesAtOnce = 4;
-  const auto load = [](const std::uint8_t* bytes) { return _mm256_load_si256(reinterpret_cast<const __m256i*>(bytes)); };
+  const auto load = [](const std::uint8_t* bytes) {
+    return _mm256_load_si256(reinterpret_cast<const __m256i*>(bytes));
+  };
   std::uint64_t lines = 0;
   for (std::uint32_t first = 0; first < kPageBytes; first += kLinesAtOnce * kLineBytes) {
     __m256i any = _mm256_setzero_si256();

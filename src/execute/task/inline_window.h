@@ -37,12 +37,12 @@ class InlineWindow {
 
     const BlockIndex block_;
     WritableBlock& slot_;
-    Pages touched_ = 0;          // Those that may differ from the baseline.
-    Pages shown_ = kAllPages;    // The others cannot even be read.
-    bool is_foreign_ = false;    // The first task cannot reach it.
-    bool is_hidden_ = false;     // Nor can the present one.
-    bool is_fresh_heap_ = false;  // Only one task's subtree is likely to use it.
-    std::uint32_t openings_ = 0;  // Since the last look.
+    Pages touched_ = 0;                                                 // Those that may differ from the baseline.
+    Pages shown_ = kAllPages;                                           // The others cannot even be read.
+    bool is_foreign_ = false;                                           // The first task cannot reach it.
+    bool is_hidden_ = false;                                            // Nor can the present one.
+    bool is_fresh_heap_ = false;                                        // Only one task's subtree is likely to use it.
+    std::uint32_t openings_ = 0;                                        // Since the last look.
     std::array<std::uint16_t, kBlockBytes / kPageBytes> looks_left_{};  // Until an idle page is closed.
     alignas(64) Block twin_;                                            // Of the open pages, as of the last look.
   };

@@ -9,7 +9,11 @@ namespace tine {
 
 TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
                        TaskHost& host, std::uint64_t rules_version)
-    : pager_(pager), host_(host), rules_version_(rules_version), workspace_(trees, blobs, snapshot), history_(workspace_) {
+    : pager_(pager),
+      host_(host),
+      rules_version_(rules_version),
+      workspace_(trees, blobs, snapshot),
+      history_(workspace_) {
   if (task.fork) {
     writes_.emplace(workspace_, snapshot, task.fork->keep, task.fork->reducers, task.fork->count, rules_version);
     digest_ = task.fork->digest;

@@ -83,7 +83,8 @@ class TaskMemory {
   Hash digest_;
   // The root's, until its first fork. It has no other events by then.
   std::optional<std::vector<Range>> first_discards_;
-  TINE_CHECKPOINTED((digest_, workspace_, own_blobs_, first_discards_, pager_), (host_, rules_version_, history_, writes_, unshown_))
+  TINE_CHECKPOINTED((digest_, workspace_, own_blobs_, first_discards_, pager_),
+                    (host_, rules_version_, history_, writes_, unshown_))
 };
 
 // From rules 15: the digest that a child starts with, in a fork that was made at `parents`.
