@@ -190,3 +190,4 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
 - [A failed test's page](test-page.md)
 - [What a task that forks costs](trees.md)
+- [Inline forks that nobody can tell from real ones](inline-forks.md)

@@ -47,7 +47,7 @@ The last adds a few instructions for each entry to a loop that may be long, and 
 | One node | 0.26 s | 0.48 s |
 | Three nodes | 0.22 s | 9.4 s |
 
-Only a test that has a `timeout` pays, and only for its tasks that are shorter than a slice. Sparing children would let one that overran in prebuilt code pass. [H430](bugs/H430-each-tiny-child-logs-its-end.md) has a way that would not.
+Only a test that has a `timeout` pays, and only for its tasks that are shorter than a slice. Sparing children would let one that overran in prebuilt code pass. [H430](bugs/H430-each-tiny-child-logs-its-end.md) has since spared them, in a way that does not.
 
 ## What failed
 

@@ -1,6 +1,6 @@
 # H430: under a `timeout`, each tiny child logs its end
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the author of the fix of [NQA2](NQA2-timeout-waits-for-a-counted-loop.md), and measured again by an independent tester.
 
@@ -17,11 +17,8 @@
 A task of over 8,192 ticks always did. Now a shorter one does too.
 
 **Not tried:** Sparing short tasks would let one that overran in prebuilt code pass. Logging only an overrun would let a fast attempt's result be merged while a slow one logs a stop, which no replay could follow.
-This should work for children: one that ends within its first slice logs nothing, and its result says, outside every hash, whether it or a child of its own overran.
-Its parent takes that as it does its own processor time, so the stop is one logged value of the nearest ancestor that logs. That needs a field in `TaskResult`, and in checkpoints.
 
-**Test:** `tests/semantics/test_long_loops.py::test_a_timeout_adds_nothing_to_the_record_for_each_empty_child`, which is expected to fail.
+**Fix:** A child that ends within its first slice logs nothing, and its result says, outside every hash, whether it or a child of its own overran (`TaskResult::overran`).
+Its parent takes that as it does its own processor time, so the stop is one logged value of the nearest ancestor that logs. A test itself always logs, so the last two rows stand: that is the price of NQA2's fix.
 
-**Breaks:** P98.
-
-**Known issue:** In a list with a `timeout`, each task of under 8,192 ticks costs about half a millisecond more on a cluster than under 0.6.0. For a test that forks many thousands of those, use `max_ticks` instead.
+**Test:** `tests/semantics/test_long_loops.py::test_a_timeout_adds_nothing_to_the_record_for_each_empty_child`, and `test_a_short_child_that_overran_stops_its_test`.

@@ -98,7 +98,18 @@ def test_only_the_jobs_timeout_ends_an_endless_prebuilt_loop(tine, spinner, tmp_
     assert outcome.code == 4, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H430: each child logs its end")
+@pytest.mark.parametrize("heartbeat_us", ["0", "3000"])
+def test_a_short_child_that_overran_stops_its_test(tine, spinner, compile_program, tmp_path, heartbeat_us):
+    source = """#include <tine/tine.h>
+    void Spin(unsigned long);
+    int main() { tine::parallel_for(2, [](int i) { tine::fork([=] { Spin(i * 2'000'000'000UL); }).join(); }); }"""
+    program = compile_program(source, str(tmp_path / "spin.o"))
+    tests = write_list(tmp_path, {"t": []}, timeout=0.1)
+    run = tine.run("--tests", tests, program, env={"TINE_HEARTBEAT_US": heartbeat_us}).result["run"]
+    assert by_name(tine, run)["t"]["verdict"] == "timeout"
+    assert tine("replay", run).code == 0
+
+
 def test_a_timeout_adds_nothing_to_the_record_for_each_empty_child(tine, compile_program, tmp_path):
     program = compile_program("#include <tine/tine.h>\nint main() { tine::parallel_for(1000, [](int) {}); }")
 
