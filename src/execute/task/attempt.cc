@@ -88,6 +88,10 @@ Attempt::~Attempt() {
 
 Result<Stop> Attempt::Enter() {
   TRY(test_.Start());
+  if (task_.fork && !test_.is_test() && rules_version() >= 15) {
+    const RangeSet closed = TRY(ReadUnusedHeap(guest_));
+    for (const Range& part : closed.ranges) TRY(stage_.pager.Protect({part, abi::Access::kNone}));
+  }
   const abi::Descriptor& program = stage_.context.program->descriptor();
   const Address stack_top = abi::StackAt(id_.depth()).end;
   return task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,

@@ -1,5 +1,7 @@
 #include "execute/task/fork_calls.h"
 
+#include "abi/unused_heap.h"
+
 namespace tine {
 namespace {
 
@@ -33,6 +35,18 @@ Result<ForkSpec> ReadFork(const GuestMemory& guest, const AddressMap& map, const
   }
   if (!PlacesOf(spec.reducers).Valid()) throw TaskFault{"the places of two reducers overlap"};
   return spec;
+}
+
+Result<RangeSet> ReadUnusedHeap(const GuestMemory& guest) {
+  auto list = TRY(guest.Read<abi::UnusedHeap>(abi::kUnusedHeap));
+  const auto parts = std::span(list.parts).first(std::min(list.count, abi::UnusedHeap::kMostParts));
+  std::ranges::sort(parts, {}, &abi::Range::begin);
+  RangeSet closed;
+  for (const abi::Range& part : parts) {
+    const bool is_next = closed.ranges.empty() || closed.ranges.back().end <= part.begin;
+    if (is_next && abi::IsUnitsOfUnusedHeap(part)) closed.ranges.emplace_back(part);
+  }
+  return closed;
 }
 
 Result<ForkHints> ReadHints(const GuestMemory& guest, const TaskId& parent, const abi::ForkWithHints& given) {

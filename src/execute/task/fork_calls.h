@@ -8,6 +8,9 @@ namespace tine {
 // All that the program chose.
 Result<ForkSpec> ReadFork(const GuestMemory& guest, const AddressMap& map, const TaskId& parent, const abi::Fork& fork);
 
+// What the task has listed in its abi::UnusedHeap.
+Result<RangeSet> ReadUnusedHeap(const GuestMemory& guest);
+
 struct ForkHints {
   std::vector<ChildHint> children;
   ForkNames names;

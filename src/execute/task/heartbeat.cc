@@ -13,8 +13,8 @@ std::optional<Heartbeat::Duration> Heartbeat::FixedBeat() {
 
 Heartbeat::Verdict Heartbeat::Ask(Duration elapsed, Duration used, const std::function<bool()>& has_backlog) {
   if (fixed_) return Verdict::kPromote;
-  if (std::exchange(has_ended_any_, false)) used_at_last_end_ = used;
-  if (used - used_at_last_end_ >= kLongestTask) return Verdict::kTaskIsLong;
+  if (std::exchange(has_switched_, false)) used_at_last_switch_ = used;
+  if (used - used_at_last_switch_ >= kLongestTask) return Verdict::kTaskIsLong;
   if (used >= kLongestWithBacklog || elapsed >= kLongestWait) return Verdict::kPromote;
   due_ = elapsed + kPeriod;
   return used < kPeriod * 2 / 3 || has_backlog() ? Verdict::kGoOn : Verdict::kPromote;

@@ -24,7 +24,7 @@ class Heartbeat {
 
   // When to ask next.
   Duration due() const { return due_; }
-  void OnTaskEnded() { has_ended_any_ = true; }
+  void OnSwitch() { has_switched_ = true; }  // A child has begun or ended.
   // `used` is processor time. `has_backlog` says whether tasks are waiting for a slot anyway.
   Verdict Ask(Duration elapsed, Duration used, const std::function<bool()>& has_backlog);
 
@@ -37,8 +37,8 @@ class Heartbeat {
 
   const std::optional<Duration> fixed_;
   Duration due_;
-  Duration used_at_last_end_{};
-  bool has_ended_any_ = false;  // Since the last Ask.
+  Duration used_at_last_switch_{};
+  bool has_switched_ = false;  // Since the last Ask.
 };
 
 }  // namespace tine

@@ -1,6 +1,8 @@
 #include "execute/task/inline_forks.h"
 
 #include "abi/ticks.h"
+#include "abi/unused_heap.h"
+#include "execute/task/fork_calls.h"
 #include "execute/task/join_reports.h"
 #include "execute/task/staged_joins.h"
 #include "execute/task/work_clock.h"
@@ -164,7 +166,7 @@ Result<std::optional<Stop>> InlineForks::Serve(const GateCall& call) {
       task().forks.erase(FindFork(TRY(Read<std::uint64_t>(call.arguments))));
       return Answer(0);
     case kProtect:
-      TRY(Protect(TRY(Read<abi::Array<abi::Protection>>(call.arguments))));
+      TRY(OpenHeap(TRY(Read<abi::Array<abi::Protection>>(call.arguments))));
       return Answer(1);
     case kFree:
       TRY(Free(TRY(Read<abi::Array<abi::Range>>(call.arguments))));
@@ -200,12 +202,16 @@ void InlineForks::TakeWrites(const RangeSet* wanted) {
 Result<> InlineForks::OpenFork(const abi::Fork& call) {
   if (!MayBeInline(call, task().id.depth()) || call.first_child < task().forked) throw Promotion();
   RangeSet keep = TRY(host_.guest.ReadRanges(TRY(Prepared(call.keep))));
+  TRY(Prepare({.address = abi::kUnusedHeap, .size = sizeof(abi::UnusedHeap)}));
+  RangeSet closed = TRY(ReadUnusedHeap(host_.guest));
+  // The window can hide only what the host could not reach.
+  if (!closed.Without(task().reach.closed).ranges.empty()) throw Promotion();
   TakeWrites();
   Task& parent = task();
   parent.forked = call.first_child + call.count;
   parent.forks.push_back({.call = call,
                           .keep = std::move(keep),
-                          .reach = {.depth = parent.reach.depth + 1, .closed = parent.reach.closed},
+                          .reach = {.depth = parent.reach.depth + 1, .closed = std::move(closed)},
                           .digest = parent.digest,
                           .position = log_.end(),
                           .earlier_frees = parent.frees.size()});
@@ -233,6 +239,7 @@ Result<std::optional<Stop>> InlineForks::Join(const abi::Join& join) {
 }
 
 Result<std::optional<Stop>> InlineForks::GoOnJoining() {
+  heartbeat_.OnSwitch();
   Task& parent = task();
   const Fork& fork = *parent.joining;
   while (parent.ended.size() < parent.join.count) {
@@ -287,19 +294,12 @@ Result<std::uint64_t> InlineForks::MergeEnded() {
   return parent.answer.emplace(std::move(reports)).size();
 }
 
-Result<> InlineForks::Protect(abi::Array<abi::Protection> protections) {
-  // A child starts with none, and closes again what its parent had. If it did not, it would only be promoted.
-  RangeSet& closed = task().reach.closed;
+Result<> InlineForks::OpenHeap(abi::Array<abi::Protection> protections) {
   for (const auto& [pages, access] : TRY(host_.guest.Read(TRY(Prepared(protections))))) {
-    const bool is_units = !pages.empty() && Range(pages).Intersect(abi::kHeap) == pages &&
-                          (pages.begin | pages.end) % abi::kUnusedHeapUnit == 0;
-    if (is_units && access == abi::Access::kAll) {
-      closed = closed.Without({{pages}});
-      window_.SetReach(task().reach);
-    } else if (!is_units || access != abi::Access::kNone || !closed.Contains(pages)) {
-      throw Promotion();
-    }
+    if (!abi::IsUnitsOfUnusedHeap(pages) || access != abi::Access::kAll) throw Promotion();
+    task().reach.closed = task().reach.closed.Without({{pages}});
   }
+  window_.SetReach(task().reach);
   return {};
 }
 
@@ -360,7 +360,6 @@ Result<> InlineForks::FinishChild(const RangeSet& dropped, TaskResult result) {
   window_.SetReach(parent.joining->reach);
   tasks_.pop_back();
   ++tasks_ended_;
-  heartbeat_.OnTaskEnded();
   last_ended_ = Clock::now();
   return {};
 }

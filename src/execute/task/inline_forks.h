@@ -96,7 +96,7 @@ class InlineForks {
   Result<> OpenFork(const abi::Fork& call);
   std::vector<Fork>::iterator FindFork(std::uint64_t first_child);
   Result<std::uint64_t> MergeEnded();
-  Result<> Protect(abi::Array<abi::Protection> protections);
+  Result<> OpenHeap(abi::Array<abi::Protection> protections);
   Result<> Free(abi::Array<abi::Range> allocations);
   void TakeWrites(const RangeSet* wanted = nullptr);
   Result<> FinishChild(const RangeSet& dropped, TaskResult result);

@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMostKeptBytes = 16 << 20;
 constexpr std::chrono::nanoseconds kSavedByEachTask = 500us;
-// So tries that keep failing add a few per cent to what their tasks cost anyway.
-constexpr std::chrono::nanoseconds kCreditForNotTrying = 25us;
+// So tries that keep losing a long task's first milliseconds add a few per cent to what such tasks cost.
+constexpr std::chrono::nanoseconds kCreditForNotTrying = 250us;
 constexpr std::chrono::nanoseconds kMostCredit = 200ms;
 
 std::size_t BytesOf(const std::unique_ptr<InlineResult>& result) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "abi/unused_heap.h"
+
 namespace tine {
 namespace {
 
@@ -55,9 +57,7 @@ void InlineWindow::Mirror::Put(std::uint32_t offset, const std::uint8_t* bytes) 
 std::optional<InlineWindow::Reach> InlineWindow::ReachOf(const Pager& pager, std::size_t depth) {
   Reach reach{.depth = depth};
   for (const auto& [pages, access] : pager.protections().In({0, abi::kMemoryLimit})) {
-    const bool is_unused_heap = pages.begin >= abi::kHeap.begin && pages.end <= abi::kUnusedHeapEnd &&
-                                (pages.begin | pages.end) % abi::kUnusedHeapUnit == 0;
-    if (access != abi::Access::kNone || !is_unused_heap) return std::nullopt;
+    if (access != abi::Access::kNone || !abi::IsUnitsOfUnusedHeap(pages)) return std::nullopt;
     reach.closed.ranges.emplace_back(pages);
   }
   return reach;

@@ -226,9 +226,7 @@ Result<bool> Pager::MapWithoutEvicting(BlockIndex block, bool needs_slot) {
     TRY(MapRunToRead(block, *source));
     return true;
   }
-  const bool is_heap = abi::kHeap.begin <= StartOf(block) && StartOf(block) < abi::kUnusedHeapEnd;
-  WritableBlock* writable =
-      writable_.Add(block, needs_slot && is_heap ? Use::kWrite : Use::kRead, /*beyond_own=*/false);
+  WritableBlock* writable = writable_.Add(block, Use::kRead, /*beyond_own=*/false);
   if (writable != nullptr) TRY(Load(block, *writable));
   return writable != nullptr;
 }

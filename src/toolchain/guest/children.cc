@@ -100,6 +100,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   UpdateMarkedPlaces();
   const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
   SendFrees();
+  ListUnusedHeap();
   const abi::Fork call = {first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers), own_cap};
   if (options.name || options.cost) {
     CallNode(Call::kForkWithHints, abi::ForkWithHints{call, ArrayOf(hints.names), ArrayOf(hints.costs)});

@@ -66,6 +66,7 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
   __tine_work_left = WorkWithin(origin.tick_cap);
   const std::uint64_t number = origin.first_child + index;
   path[task.depth] = number;
+  const bool is_of_tree = !task.is_root();
   AddressSpace* borrowed = origin.keeps_heap ? nullptr : &task.heap.space();
   task = {.origin = &origin,
           .depth = task.depth + 1,
@@ -73,7 +74,7 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
           .parents_identity = task.identity,
           .number = number,
           .tick_cap = origin.tick_cap,
-          .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
+          .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes, is_of_tree)};
   task.common_cursor.random = task.identity;
   UpdateMarkedPlaces();
 }

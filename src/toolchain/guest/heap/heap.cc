@@ -24,6 +24,18 @@ std::optional<std::uint32_t> IndexOf(const SmallSpan* span, Address object) {
   return index;
 }
 
+// 0 unless it is live.
+std::uint32_t SizeIn(const MixedSpan* span, Address object) {
+  const std::uint32_t first = (object - reinterpret_cast<Address>(span)) / kMinAlignment;
+  if (object % kMinAlignment != 0 || first / 64 >= span->firsts.size()) return 0;
+  if ((span->firsts[first / 64] >> first % 64 & 1) == 0) return 0;
+  for (std::uint32_t unit = first; unit / 64 < span->lasts.size(); unit = RoundUp(unit + 1, 64)) {
+    const std::uint64_t lasts = span->lasts[unit / 64] >> unit % 64;
+    if (lasts != 0) return (unit + std::countr_zero(lasts) + 1 - first) * kMinAlignment;
+  }
+  return 0;
+}
+
 LargeSpan* LargeSpanOf(Address object) {
   auto* span = HeaderOf<LargeSpan>(object);
   return span->kind == SpanKind::kLarge && span->object == object ? span : nullptr;
@@ -65,6 +77,7 @@ Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
   if (budget_bytes_ < sizes.size_bytes) return 0;
   SmallSpan* span = spans_with_room_[size_class];
   if (span == nullptr) [[unlikely]] {
+    if (const Address object = mixes_ ? AllocateMixed(sizes.size_bytes) : 0) return object;
     span = NewSpan(size_class);
     if (span == nullptr) return 0;
   }
@@ -79,6 +92,43 @@ Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
     if (span->words_with_room == 0) Unlist(span);
   }
   return reinterpret_cast<Address>(span) + sizes.first_offset + index * sizes.size_bytes;
+}
+
+[[gnu::noinline]] Address Heap::AllocateMixed(std::uint32_t size_bytes) {
+  if (mixed_ == nullptr) {
+    const Range extent = TakeExtent(kSpanBytes, false).range;
+    if (extent.empty()) return 0;
+    mixed_ = new (reinterpret_cast<void*>(extent.begin))
+        MixedSpan{.kind = SpanKind::kMixed, .used_bytes = sizeof(MixedSpan)};
+  }
+  if (mixed_->kind != SpanKind::kMixed) host_->FailDamaged(reinterpret_cast<Address>(mixed_));
+  // As in a span of its own size.
+  const std::uint64_t begin = RoundUp(mixed_->used_bytes, size_bytes & -size_bytes), end = begin + size_bytes;
+  if (end > kSpanBytes) return StopMixing(), 0;
+  const std::uint64_t first = begin / kMinAlignment, last = end / kMinAlignment - 1;
+  mixed_->firsts[first / 64] |= 1ULL << first % 64;
+  mixed_->lasts[last / 64] |= 1ULL << last % 64;
+  mixed_->used_bytes = end;
+  ++mixed_->live;
+  budget_bytes_ -= size_bytes;
+  return reinterpret_cast<Address>(mixed_) + begin;
+}
+
+bool Heap::FreeMixed(Address object) {
+  auto* span = HeaderOf<MixedSpan>(object);
+  const std::uint32_t size_bytes = SizeIn(span, object);
+  if (size_bytes == 0) return false;
+  const std::uint64_t first = (object - reinterpret_cast<Address>(span)) / kMinAlignment;
+  span->firsts[first / 64] &= ~(1ULL << first % 64);
+  budget_bytes_ += size_bytes;
+  if (--span->live == 0 && span != mixed_) ReleaseSpanAt(span->kind);
+  return true;
+}
+
+void Heap::StopMixing() {
+  mixes_ = false;
+  MixedSpan* span = std::exchange(mixed_, nullptr);
+  if (span != nullptr && span->live == 0) ReleaseSpanAt(span->kind);
 }
 
 Address Heap::AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_bytes, std::uint64_t alignment,
@@ -102,6 +152,7 @@ std::uint64_t Heap::SizeOf(Address object) {
   if (const auto* span = HeaderOf<SmallSpan>(object); span->kind == SpanKind::kSmall) {
     return IndexOf(span, object) ? kSizeClasses[span->size_class].size_bytes : 0;
   }
+  if (const auto* span = HeaderOf<MixedSpan>(object); span->kind == SpanKind::kMixed) return SizeIn(span, object);
   const LargeSpan* span = LargeSpanOf(object);
   return span == nullptr ? 0 : span->size_bytes;
 }
@@ -109,7 +160,7 @@ std::uint64_t Heap::SizeOf(Address object) {
 bool Heap::Free(Address object) {
   auto* span = HeaderOf<SmallSpan>(object);
   if (span->kind != SpanKind::kSmall) [[unlikely]] {
-    return FreeLarge(object);
+    return span->kind == SpanKind::kMixed ? FreeMixed(object) : FreeLarge(object);
   }
   const std::optional<std::uint32_t> index = IndexOf(span, object);
   if (!index) return false;
@@ -164,6 +215,7 @@ AddressSpace& Heap::space() {
 }
 
 Legacy Heap::Finish() {
+  StopMixing();
   for (std::size_t size_class = 0; size_class < spans_with_room_.size(); ++size_class) {
     while (SmallSpan* span = spans_with_room_[size_class]) {
       CheckIsFirst(span, size_class);  // So each turn unlists one for good.
@@ -213,8 +265,12 @@ void Heap::Unlist(SmallSpan* span) {
 
 [[gnu::noinline]] void Heap::ReleaseSpan(SmallSpan* span) {
   Unlist(span);
-  span->kind = SpanKind::kFreed;
-  const auto begin = reinterpret_cast<Address>(span);
+  ReleaseSpanAt(span->kind);
+}
+
+void Heap::ReleaseSpanAt(SpanKind& header) {
+  header = SpanKind::kFreed;
+  const auto begin = reinterpret_cast<Address>(&header);
   ReleaseExtent({begin, begin + kSpanBytes});
 }
 

@@ -15,9 +15,10 @@ class Heap {
  public:
   static constexpr std::int64_t kNoCap = std::numeric_limits<std::int64_t>::max() / 4;
 
-  // See AddressSpace for `slice` and `parent`.
-  constexpr Heap(HeapHost& host, Range slice, AddressSpace* parent, std::int64_t budget_bytes)
-      : host_(&host), slice_(slice), parent_(parent), budget_bytes_(budget_bytes) {}
+  // See AddressSpace for `slice` and `parent`. One that `starts_mixed` touches a page or two for its first objects,
+  // rather than a span for each size. See journal/inline-forks.md.
+  constexpr Heap(HeapHost& host, Range slice, AddressSpace* parent, std::int64_t budget_bytes, bool starts_mixed = false)
+      : host_(&host), slice_(slice), parent_(parent), budget_bytes_(budget_bytes), mixes_(starts_mixed) {}
 
   Address Allocate(std::uint64_t size_bytes);
   Address AllocateZeroed(std::uint64_t size_bytes, std::uint64_t alignment = kMinAlignment);
@@ -51,6 +52,9 @@ class Heap {
 
  private:
   Address AllocateSmall(std::size_t size_class);
+  Address AllocateMixed(std::uint32_t size_bytes);
+  bool FreeMixed(Address object);
+  void StopMixing();
   Address AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_bytes, std::uint64_t alignment, bool zeroed);
   bool Affords(std::uint64_t size_bytes) const;
   SmallSpan* NewSpan(std::size_t size_class);
@@ -58,6 +62,7 @@ class Heap {
   void List(SmallSpan* span);
   void Unlist(SmallSpan* span);
   void ReleaseSpan(SmallSpan* span);
+  void ReleaseSpanAt(SpanKind& header);
   bool FreeLarge(Address object);
   AddressSpace::Extent TakeExtent(std::uint64_t size_bytes, bool prefer_zero);
   void ReleaseExtent(Range extent);
@@ -67,6 +72,8 @@ class Heap {
   AddressSpace* parent_;
   AddressSpace* space_ = nullptr;
   std::int64_t budget_bytes_;
+  bool mixes_;
+  MixedSpan* mixed_ = nullptr;
   std::array<SmallSpan*, kSizeClasses.size()> spans_with_room_{};
   // The last extent freed of each small number of spans. Larger objects can be freed without being touched.
   std::array<Range, 3> spare_extents_{};

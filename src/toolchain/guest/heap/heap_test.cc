@@ -98,7 +98,7 @@ class RandomProgram {
       FakeHost host;
       host.discard = Zero;
       host.ask_parent = [&](std::uint64_t size_bytes) { return heap.space().Grant(loan, size_bytes); };
-      Heap child(host, loan.SliceOf(index), nullptr, Heap::kNoCap);
+      Heap child(host, loan.SliceOf(index), nullptr, Heap::kNoCap, /*starts_mixed=*/index % 2 == 0);
       Run(child, steps);
       const Legacy legacy = child.Finish();
       std::ranges::for_each(legacy.unused, Zero);

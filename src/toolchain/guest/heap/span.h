@@ -12,7 +12,7 @@ namespace tine::guest {
 inline constexpr std::uint64_t kSpanBytes = abi::kBlockBytes / 4;
 
 // Unlikely values, so that a wild pointer is recognised.
-enum class SpanKind : std::uint32_t { kFreed = 0, kSmall = 0x5a11'c1a5, kLarge = 0x1a26'e0b1 };
+enum class SpanKind : std::uint32_t { kFreed = 0, kSmall = 0x5a11'c1a5, kLarge = 0x1a26'e0b1, kMixed = 0x3173'd0c5 };
 
 // Objects of one size. Which are free is recorded here and not in them, so freeing one writes none of its bytes.
 struct SmallSpan {
@@ -24,6 +24,16 @@ struct SmallSpan {
   SmallSpan* previous;
   SmallSpan* next;
   std::array<std::uint64_t, 16> free;  // One bit for each object.
+};
+
+// A task's first small objects, of any sizes, one after another. None of its room is used twice.
+struct MixedSpan {
+  SpanKind kind;
+  std::uint16_t live;
+  std::uint16_t used_bytes;
+  // One bit for each unit of kMinAlignment: where live objects begin, and the last of each object.
+  std::array<std::uint64_t, 16> firsts;
+  std::array<std::uint64_t, 16> lasts;
 };
 
 // One object, in any number of spans.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "abi/unused_heap.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/malloc.h"
@@ -20,14 +21,18 @@ struct Pages {
 };
 constinit Lazy<Pages> all;
 
-// Every child closes each of them again as it starts.
-constexpr std::size_t kMostUnusedParts = 32;
+// Each of them is closed again as each child starts.
+constexpr std::size_t kMostUnusedParts = abi::UnusedHeap::kMostParts;
 // In no order. There is room for one too many.
 constinit std::array<Protection, kMostUnusedParts + 1> unused_parts = {
     {{{abi::kHeap.begin + abi::kUnusedHeapUnit, abi::kUnusedHeapEnd}, kNone}}};
 constinit std::size_t unused_count = 1;
 std::span<Protection> UnusedParts() { return std::span(unused_parts).first(unused_count); }
 static_assert(abi::kUnusedHeapEnd == kProgramHeap.end);
+
+abi::UnusedHeap& ListForChildren() {
+  return *reinterpret_cast<abi::UnusedHeap*>(abi::kUnusedHeap);  // NOLINT(performance-no-int-to-ptr)
+}
 
 bool TellNode(std::span<const Protection> protections) {
   return protections.empty() || CallNode(Call::kProtect, ArrayOf(protections)) != 0;
@@ -76,6 +81,15 @@ PrivateVector<Protection> ProtectionsIn(Range pages) {
 
 void CloseUnusedHeap() { TellNode(UnusedParts()); }
 
+void ListUnusedHeap() {
+  // Testing first leaves that block clean at most forks.
+  abi::UnusedHeap& list = ListForChildren();
+  if (list.count != unused_count) list.count = unused_count;
+  for (std::size_t i = 0; i < unused_count; ++i) {
+    if (list.parts[i] != unused_parts[i].pages) list.parts[i] = unused_parts[i].pages;
+  }
+}
+
 void OpenHeapAround(Range bytes) {
   constexpr std::uint64_t kUnit = abi::kUnusedHeapUnit, kMarginBytes = abi::kMiB;
   OpenHeap({RoundDown(bytes.begin - kMarginBytes, kUnit), RoundUp(bytes.end + kMarginBytes, kUnit)});
@@ -102,7 +116,7 @@ Unprotected::Unprotected(Range pages) : lifted_(ProtectionsIn(pages)) {
 Unprotected::~Unprotected() { TellNode(lifted_); }
 
 void InheritProtections() {
-  CloseUnusedHeap();
+  if (task.is_root()) CloseUnusedHeap();  // It is a test.
   if (!all.made()) return;
   all->set_by_this_task = RangeSet(PrivateMemory());
   TellNode(ProtectionsIn({0, abi::kMemoryLimit}));

@@ -15,6 +15,8 @@ PrivateVector<Protection> ProtectionsIn(abi::Range pages);
 
 // See abi::kUnusedHeapEnd. The first is for the root, as it starts.
 void CloseUnusedHeap();
+// Before a fork. See abi/unused_heap.h.
+void ListUnusedHeap();
 void OpenHeapAround(abi::Range bytes);
 // Whole units. A parent opens what its child did, since even a dangling pointer may come with the join.
 void OpenHeap(abi::Range pages);
