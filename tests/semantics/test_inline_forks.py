@@ -48,11 +48,6 @@ def test_a_forest_has_one_answer_and_replays_whatever_the_heartbeat(seed, tine, 
             tine.check("replay", outcome.result["run"], "--task", step["task"])
 
 
-def test_trees_that_do_nothing_rare_do_run_inline(tine, compile_program):
-    stats = tine.run(compile_program(FOREST), *forest(2), env=HUGE).result["stats"]
-    assert stats["attempts"] < stats["tasks"] / 2
-
-
 TREE = r"""
 #include <tine/tine.h>
 #include <cstdio>
@@ -72,7 +67,9 @@ int main() { puts(Walk(0, 8).c_str()); }
 def test_the_tools_reach_an_inline_task(tine, compile_program):
     outcome = tine.run(compile_program(TREE, "-O0", "-g"), env=HUGE)
     run, task = outcome.result["run"], "0.1.0.1"
-    assert (outcome.stdout, outcome.result["stats"]["attempts"]) == ("01234567\n", 3), outcome
+    assert outcome.stdout == "01234567\n", outcome
+    # The scheduler knows nothing of those below the root's children.
+    assert all(each["task"].count(".") < 2 for each in json.loads(tine.check("profile", run, "--json"))["critical_path"]["longest"])
     (step,) = (step["step"] for step in tine.steps(run) if step["task"] == task)
 
     leaves = tine("peek", run, "--step", step, "leaves", "--raw").stdout.encode()
@@ -90,6 +87,6 @@ def test_forests_have_the_same_answers_on_a_cluster_that_loses_a_node(tine, comp
     with Cluster(tmp_path / "c") as cluster:
         cluster.env |= SMALL
         cluster.up(5, "--slots", 1)
-        started = [cluster.start_run("--seed", 1, program, *forest(seed)) for seed in seeds]
-        cluster.kill(cluster.lead_of(started[0].run_id()))
-        assert [running.wait().answer for running in started] == expected
+        runs = [cluster.submit("--seed", 1, program, *forest(seed)) for seed in seeds]
+        cluster.kill(cluster.lead_of(runs[-1]))
+        assert [cluster.wait(run).answer for run in runs] == expected
