@@ -4,4 +4,4 @@ tine_library(workspace
           reduction.cc snapshot.cc staged_edits.cc workspace.cc write_digest.cc write_log.cc write_set.cc
   LINKS tine_profile tine_store)
 tine_test(workspace SOURCES bitmap_test.cc history_test.cc mask_test.cc outline_test.cc patch_test.cc reduction_test.cc
-                            workspace_test.cc)
+                            workspace_test.cc write_digest_test.cc)

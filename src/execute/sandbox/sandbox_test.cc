@@ -207,6 +207,24 @@ TEST_F(SandboxTest, AFaultAndTheGateKeepWhatTheyPromiseAndLeakNothing) {
   EXPECT_THAT(sandbox_->scratch().subspan(kBlock, kBlock - 24), Each(0)) << "the stack, below the return address";
 }
 
+TEST_F(SandboxTest, ACallCanBeAnsweredAfterOtherCodeHasRunOrFaulted) {
+  const auto dump_after = [&](auto meanwhile) {
+    Expect<GateCall>(Run("Soil", kHeap));
+    meanwhile();
+    Expect<GateCall>(sandbox_->Return(5));
+    return ToBytes(sandbox_->scratch().first(sizeof(RegisterDump)));
+  };
+  const Bytes expected = dump_after([] {});
+  for (const abi::Address loaded : {kHeap, HeapBlock(1).begin}) {
+    const auto run_other_code = [&] {
+      const monitor::Caller caller = sandbox_->caller();
+      ASSERT_TRUE(sandbox_->Enter(SpecimenAddress("Load"), kStackTop - 4096, loaded, 0));
+      sandbox_->SetCaller(caller);
+    };
+    EXPECT_EQ(dump_after(run_other_code), expected);
+  }
+}
+
 TEST_F(SandboxTest, EverySystemCallGoesToTheProgramsOwnHandler) {
   for (std::uint64_t number = 0; number < 600; ++number) {
     const auto call = Expect<GateCall>(Run("Syscall", number));

@@ -232,7 +232,7 @@ class Parent {
     EXPECT_TRUE(std::move(files_).Finish(result));
     result.transcript = std::move(transcriber_).Finish();
     const Ref snapshot = memory_.workspace().TakeSnapshot().value();
-    if (task_.fork) result.edits = memory_.Finish({}).value().edits;
+    if (task_.fork) EXPECT_TRUE(memory_.Finish({}, result));
     return {{"answers", HashBytes(answers_)},
             {"events", HashValues("", host_.events)},
             {"published", HashValues("", host_.published)},
