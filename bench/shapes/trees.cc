@@ -84,7 +84,7 @@ std::vector<Word> Gather(int depth, const std::string& path) {
   auto left = tine::fork([&] { return Gather(depth - 1, path + "left/"); });
   auto right = tine::fork([&] { return Gather(depth - 1, path + "right/"); });
   const std::vector<Word> a = left.join(), b = right.join();
-  return {(a[0] * 31) + b[0], a[1] + b[1]};
+  return {Churn(a[0], 1) + b[0], a[1] + b[1]};
 }
 
 Word Containers(double scale) { return Gather(scale < 1 ? 10 : 14, "/")[0]; }

@@ -131,9 +131,11 @@ def test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted(limit, co
         command = [shutil.copy(TINE, folder), "run", "--slots", "2", "--memory", "1G", shutil.copy(program, folder), "--"]
         os.chown(folder, user, user)
 
+        environment = {"TINE_HOME": f"{folder}/home", "TINE_HEARTBEAT_US": "0"}  # Inline tasks need no thread.
+
         def run(depth):
             return subprocess.run(
-                [*command, str(depth)], user=user, group=user, extra_groups=[], cwd=folder, env={"TINE_HOME": f"{folder}/home"},
+                [*command, str(depth)], user=user, group=user, extra_groups=[], cwd=folder, env=environment,
                 preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (limit, limit)), capture_output=True, text=True, timeout=120)
 
         assert run(10).returncode == 0
