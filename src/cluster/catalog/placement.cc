@@ -108,6 +108,18 @@ std::vector<NodeId> ClusterView::LiveNodes() const {
   return nodes;
 }
 
+std::vector<NodeId> ClusterView::ComputingNodes() const {
+  std::vector<NodeId> nodes = LiveNodes();
+  for (const auto& [node, life] : transient) nodes.push_back(node);
+  return nodes;
+}
+
+std::optional<etcd::Incarnation> ClusterView::LifeOf(NodeId node) const {
+  const etcd::LiveNodes& nodes = IsTransient(node) ? transient : live;
+  const auto found = nodes.find(node);
+  return found == nodes.end() ? std::nullopt : std::optional(found->second);
+}
+
 std::vector<NodeId> ClusterView::LiveFirst(std::vector<NodeId> nodes, std::span<const NodeId> more) const {
   std::ranges::copy_if(more, std::back_inserter(nodes),
                        [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });
@@ -137,6 +149,22 @@ std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<c
     }
   }
   return std::move(choice).Take();
+}
+
+std::vector<Member> PlaceLog(const ClusterView& view, PlacementKey key, const Failures& failures) {
+  std::vector<Member> replicas = Place(view, key, {}, failures);
+  if (!view.can_spare_one_host || replicas.size() < kCopies) return replicas;
+  std::vector<NodeId> others = Rank(PlacementGroupOf(key), view.LiveNodes());
+  std::erase_if(others, [&](NodeId node) {
+    return !view.IsWilling(node) || failures.contains(node) || std::ranges::count(replicas, node, &Member::node) > 0;
+  });
+  if (others.empty()) return replicas;
+  const NodeId fourth = std::ranges::min(others, {}, [&](NodeId node) {
+    return std::pair(std::ranges::any_of(replicas, [&](const Member& one) { return view.ShareRack(one.node, node); }),
+                     std::ranges::any_of(replicas, [&](const Member& one) { return view.ShareHost(one.node, node); }));
+  });
+  replicas.push_back({fourth, view.live.at(fourth)});
+  return replicas;
 }
 
 std::vector<Member> TopUp(const ClusterView& view, PlacementKey key, std::vector<Member> chosen,

@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/mutex.h"
 #include "cluster/etcd/key_value_store.h"
+#include "cluster/etcd/transient.h"
 
 namespace tine::etcd {
 
@@ -53,6 +54,8 @@ class Membership {
   void OnConfig(std::function<void(std::string_view value)> handler);
   // Likewise, with all of them.
   void OnHealthReports(std::function<void(const HealthReports&)> handler);
+  // Likewise, with the transient nodes that are registered.
+  void OnTransients(std::function<void(const Transients&)> handler);
   void Start();
   // Calls the handlers of OnConfig, on this thread, with a value that etcd is known to have had.
   void OfferConfig(std::string_view value);
@@ -76,7 +79,7 @@ class Membership {
 
  private:
   void StayRegistered(const std::stop_token& stop);
-  // An etcd that is slow to answer a renewal has had it all the same, and needs the next on time.
+  // An etcd that is slow to answer has had each request all the same, and needs the next renewal on time.
   void RenewWhileAnswerIsLate(const std::stop_token& stop);
   Result<> RegisterOrRenew();
   bool IsRegistrationDamaged(const Registration& current);
@@ -90,6 +93,8 @@ class Membership {
   std::vector<std::function<void(const LiveNodes&)>> handlers_;
   std::vector<std::function<void(std::string_view)>> config_handlers_;
   std::function<void(const HealthReports&)> report_handler_;
+  std::vector<std::function<void(const Transients&)>> transient_handlers_;
+  Transients transients_;  // Like the next.
   HealthReports reports_;  // It belongs to the watch's thread.
 
   Mutex handling_;  // Held while handlers run.
@@ -99,7 +104,9 @@ class Membership {
   LiveNodes live_;
   std::optional<Registration> registration_;
   std::chrono::steady_clock::time_point renewed_until_;
-  std::optional<std::chrono::steady_clock::time_point> renewing_since_;
+  // The lease that it holds, or is about to register under; and when a request was sent that is known to have begun its
+  // time afresh.
+  std::optional<std::pair<LeaseId, std::chrono::steady_clock::time_point>> kept_;
   bool suspended_ = false;
   bool registration_is_outdated_ = false;
 

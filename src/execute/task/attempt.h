@@ -99,6 +99,7 @@ class Attempt {
 
   // In attempt_tests.cc.
   Result<> FindTestPart();
+  Result<> StartTest();
   Result<std::uint64_t> DescribeTest(Address arguments);
   Result<> RunTests(std::uint64_t argument);
   void ExplainFailedBoot();

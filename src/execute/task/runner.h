@@ -33,6 +33,8 @@ struct RunContext {
   CheckpointKeeper* checkpoint_keeper = nullptr;  // In place of the host's.
   std::shared_ptr<SharedImages> images = MakeSharedImages();
   std::shared_ptr<InlineResults> inline_results = MakeInlineResults();
+  // In a replay: an output of that test's that the run still has, by its name in the record.
+  std::function<std::optional<FileRef>(const TaskId&, const std::string&)> saved_output = nullptr;
 };
 
 // Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its

@@ -28,6 +28,8 @@ struct Stage {
   Pager pager;
   std::uint64_t thread_pointer = 0;      // The sandbox's.
   std::chrono::nanoseconds tool_time{};  // Of the tools of attempts that have ended, until it is taken.
+  std::stop_token stop;                  // These two are for the steps of the present task.
+  std::uint64_t peak_bytes_of_steps = 0;
 };
 
 }  // namespace tine

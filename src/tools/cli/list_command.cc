@@ -9,6 +9,7 @@
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
+#include "tools/report/diagnosis_text.h"
 #include "tools/report/json.h"
 #include "tools/report/live_tests.h"
 #include "tools/report/morning.h"
@@ -86,6 +87,13 @@ std::string Totals(std::span<const RunTests> runs, const Console& console) {
   return fmt::format("\n{}: {}\n", Counted(runs.size(), "run"), fmt::join(parts, ", "));
 }
 
+std::string DescribeWhy(const Diagnosis* diagnosis) {
+  if (diagnosis == nullptr) return "";
+  return fmt::format("  why {} failed{}:\n{}", OneLine(diagnosis->name),
+                     diagnosis->user.empty() ? "" : fmt::format(", as {} found", OneLine(diagnosis->user)),
+                     DescribeDiagnosis(*diagnosis, "    ", kExamplesInGroup));
+}
+
 std::string Describe(const FailureGroup& group, const Flags& flags, const Console& console) {
   const std::string heading = fmt::format("{} {}:", group.runs.size(), ToString(group.status));
   std::string text = fmt::format("\n{} {}\n", console.Paint(kStdout, group.status, heading),
@@ -98,6 +106,9 @@ std::string Describe(const FailureGroup& group, const Flags& flags, const Consol
                         Whose(run), gist.failed_tasks == 0 ? "" : ", " + Counted(gist.failed_tasks, "failed task"));
   }
   if (shown < group.runs.size()) text += fmt::format("  and {} more; see --failed\n", group.runs.size() - shown);
+  for (const RunSummary& run : std::span(group.runs).first(shown)) {
+    if (!run.diagnoses.empty()) return text + DescribeWhy(&run.diagnoses.back());
+  }
   return text;
 }
 
@@ -110,7 +121,7 @@ std::string Describe(const TestGroup& group, const Flags& flags, const Console& 
     text += DescribeMember(member, ClusterFlag(flags.cluster), Whose(*member.run)) + "\n";
   }
   if (shown < count) text += fmt::format("  and {} more; see --failed\n", count - shown);
-  return text;
+  return text + DescribeWhy(DiagnosisFor(group));
 }
 
 // All the tests of a run that is going on, and those that did not pass of one that has ended.

@@ -14,3 +14,4 @@ tine_library(dashboard SOURCES gateway.cc http.cc metrics.cc node_site.cc run_vi
 target_sources(tine_dashboard PRIVATE history_view.cc)
 target_include_directories(tine_dashboard PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 tine_test(dashboard SOURCES waveforms_test.cc)
+target_sources(tine_dashboard PRIVATE inquiries.cc)

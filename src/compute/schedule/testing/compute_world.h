@@ -20,6 +20,7 @@ struct Job {
   Duration computed{};  // By all attempts, lost ones too, if the job has checkpoints.
   int resumed = 0;      // Attempts that went on from a checkpoint.
   int parkings = 0;
+  std::uint64_t scouts = 0;
   // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.
   std::map<TaskId, std::pair<NodeId, std::uint32_t>> made_on;
   std::map<TaskId, std::uint64_t> moved_bytes;
@@ -106,10 +107,13 @@ class ComputeWorld : public simulation::World {
   bool SandboxFails() { return dice().Chance(weather().sandbox_failure); }
   int slowness(NodeId node) { return machine(node).slowness; }
   Job& job(RunId run) { return jobs_.at(run); }
-  Machine& machine(NodeId node) { return machines_[std::to_underlying(node)]; }
+  Machine& machine(NodeId node) {
+    return IsTransient(node) ? transient_machines_[node] : machines_[std::to_underlying(node)];
+  }
 
   std::uint32_t slots_;
   std::vector<Machine> machines_;
+  std::map<NodeId, Machine> transient_machines_;
   bool shares_cores_ = false;
   std::size_t most_attempts_ = 0;
   Duration checkpoint_interval_ = std::chrono::milliseconds(200);

@@ -4,6 +4,7 @@ import {poll} from './api.js';
 import {bytes, duration, moment} from './format.js';
 import {badge, command, fill, h, runLink} from './parts.js';
 import {WaveCard} from './wave_card.js';
+import {whyCard} from './why_card.js';
 
 function heading(test) {
   const {run} = test;
@@ -25,6 +26,7 @@ function heading(test) {
 function outcome(test) {
   const end = test.verdict === 'unfinished' ? '' : ' --end'; // It may have none.
   const forms = [['debug', end], ['replay', ''], ['logs', '']].filter(([verb]) => test.verbs.includes(verb));
+  if (test.seed !== null) forms.unshift(['rerun', '']); // Only a listed test has one.
   return h(
     `section.card.toned.${test.verdict}`,
     {id: 'outcome'},
@@ -52,7 +54,7 @@ export function showTest(main, signal, run, task = '0') {
   fill(main, h('p.faint', `Looking for task ${task} of run ${run}.`));
   poll(`test/${run}/${task}`, signal, (test) => {
     document.title = `${test.name} - Tine`;
-    fill(main, h('div', heading(test)), outcome(test), logsCard(test), new WaveCard(test, signal).element);
+    fill(main, h('div', heading(test)), outcome(test), whyCard(test, signal), logsCard(test), new WaveCard(test, signal).element);
     return test.has_run_ended;
   });
 }
