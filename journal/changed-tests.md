@@ -848,3 +848,10 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 | `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
 | `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |
 | `test_a_mistake_gets_its_file_line_and_remedy_and_makes_no_run` expects the keys to begin with `after, args` | A list has a new key, and the message names them in order |
+
+## Inline forks: changes that have had no second reader
+
+| Change | Why |
+|---|---|
+| `test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted` runs with `TINE_HEARTBEAT_US=0` | Inline tasks need no thread, so its chain of 200 might end well. It demands what it did, of tasks that have sandboxes |
+| `test_a_timeout_adds_nothing_to_the_record_for_each_empty_child` is no longer expected to fail | H430 is fixed |

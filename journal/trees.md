@@ -1,5 +1,7 @@
 # What a task that forks costs
 
+This is about tasks that have sandboxes of their own. Small ones have since come to [run inline](inline-forks.md).
+
 **The problem.** A tree of 13,528 empty tasks (`make bench-shapes ARGS=fibonacci`) took 17 times as long as threads. The target is 2, or about 180 core-µs a task. **It is missed.**
 
 Figures are processor seconds of all Tine's processes, on a 32-core Xeon at a load of 25 to 100. Compare only within a row. Wall times there meant nothing.

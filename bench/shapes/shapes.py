@@ -47,6 +47,7 @@ HELD_OUT = ("diffs", "lanes", "logs")  # More of those, on which nothing is tune
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
 NESTED = ("sort", "loops", "rounds", "fibonacci", "queens")
+TREES = ("bisect", "halves", "containers", "search", "merge", "clocks", "quarters")
 
 
 def families(scale):
@@ -64,6 +65,7 @@ def families(scale):
         "tables": [Case(f"table-{mb}", "shapes.cc", ("lookup", mb / 6000), {"table_mb": mb}) for mb in TABLE_MB],
         "depths": [Case(f"depth-{depth}", "lopsided.cc", (depth,), {"depth": depth}) for depth in DEPTHS],
         "nested": [Case(name, "nested.cc", (name, scale)) for name in NESTED],
+        "trees": [Case(name, "trees.cc", (name, scale)) for name in TREES],
     }
 
 

@@ -23,6 +23,17 @@ Word Churn(Word x, int turns) {
   return x;
 }
 
+// The stand-in's parallel_for starts a thread for each core, which a recursion cannot afford.
+void ForEach(std::size_t count, auto f) {
+#ifdef ON_THREADS
+  std::vector<tine::Task<int>> tasks;
+  for (std::size_t i = 0; i < count; ++i) tasks.push_back(tine::fork([&f, i] { return f(i), 0; }));
+  for (auto& task : tasks) task.join();
+#else
+  tine::parallel_for(count, f);
+#endif
+}
+
 // Recursive bisection of a set of cells. Every task allocates, forks twice, and returns containers. Leaves take 1 ms.
 struct Plan {
   Word cost = 0;
@@ -95,13 +106,13 @@ Word Containers(double scale) { return Gather(scale < 1 ? 10 : 14, "/")[0]; }
 Word Explore(Word state, int depth) {
   const Word mixed = Churn(state, 120'000);
   std::vector<Word> found(depth == 0 ? 0 : mixed / 11 % 6);
-  tine::parallel_for(found.size(), [&](std::size_t i) { found[i] = Explore(mixed + i, depth - 1); });
+  ForEach(found.size(), [&](std::size_t i) { found[i] = Explore(mixed + i, depth - 1); });
   return std::accumulate(found.begin(), found.end(), mixed, [](Word sum, Word x) { return (sum * 31) + x; });
 }
 
 Word Search(double scale) {
   std::vector<Word> found(8);
-  tine::parallel_for(found.size(), [&](std::size_t i) { found[i] = Explore(i, scale < 1 ? 6 : 9); });
+  ForEach(found.size(), [&](std::size_t i) { found[i] = Explore(i, scale < 1 ? 6 : 9); });
   return std::accumulate(found.begin(), found.end(), Word{0});
 }
 
@@ -150,10 +161,11 @@ Word Clocks(double scale) { return Synthesise(1, scale < 1 ? 9 : 13).release()->
 void Shade(std::vector<std::uint32_t>& pixels, std::size_t width, std::size_t x, std::size_t y, std::size_t side) {
   if (side > 32) {
     const std::size_t half = side / 2;
-    return tine::parallel_for(4, [&](std::size_t i) { Shade(pixels, width, x + (i % 2 * half), y + (i / 2 * half), half); });
+    return ForEach(4, [&](std::size_t i) { Shade(pixels, width, x + (i % 2 * half), y + (i / 2 * half), half); });
   }
   for (std::size_t row = y; row < y + side; ++row) {
-    for (std::size_t at = (row * width) + x; at < (row * width) + x + side; ++at) pixels[at] = Churn(at, 300 + (row % 400));
+    for (std::size_t at = (row * width) + x; at < (row * width) + x + side; ++at)
+      pixels[at] = Churn(at, 300 + (row % 400));
   }
 }
 

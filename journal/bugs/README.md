@@ -288,7 +288,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H221](H221-jobs-never-end-after-two-restores.md) | Jobs never end after a partial cut, changes of the cluster and two restores of etcd | open |
 | [H370](H370-overload-outlasts-its-cause.md) | A short overload outlasted its cause | fixed |
 | [H371](H371-dead-members-of-etcd-stay.md) | Dead members of etcd were never replaced | fixed |
-| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | open |
+| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | fixed |
 | [H431](H431-a-closed-fst-crashed-its-child.md) | A child crashed at a flush of an inherited FST that it had closed | fixed |
 | [H462](H462-an-answer-has-no-room-beside-its-saved-tasks.md) | A local run's answer has no room beside its saved tasks | open |
 | [H470](H470-a-replacement-spreads-one-members-wrong-file.md) | Replacing a member spread one node's wrong cluster.toml | fixed |

@@ -30,7 +30,9 @@ bool conflicts = false;
 std::uint8_t wide[40][65536];
 
 struct Random {
-  Word operator()(Word below) { return (state = (state * 6364136223846793005) + 1442695040888963407, state >> 33) % below; }
+  Word operator()(Word below) {
+    return (state = (state * 6364136223846793005) + 1442695040888963407, state >> 33) % below;
+  }
   Word state;
 };
 
@@ -61,7 +63,8 @@ struct Share {
 
   Share Part(std::size_t index, std::size_t parts) const {
     const auto cut = [&](auto all) { return all.subspan(all.size() / parts * index, all.size() / parts); };
-    return {cut(bytes), cut(strings), column + (columns / parts * index), columns / parts, index == 0 ? last : nullptr, count};
+    return {cut(bytes), cut(strings), column + (columns / parts * index), columns / parts, index == 0 ? last : nullptr,
+            count};
   }
 };
 
@@ -94,7 +97,12 @@ void DoSomethingRare(Random& random, Node& node) {
       return;
     }
     case 6:
-      tine::fork([] { for (volatile bool on = true; on;) continue; }, {.max_ticks = 100'000}).join();
+      tine::fork(
+          [] {
+            for (volatile bool on = true; on;) continue;
+          },
+          {.max_ticks = 100'000})
+          .join();
       return;
     case 7:
       return void(std::printf("%s\n", std::string(3000, 'x').c_str()));
@@ -123,7 +131,8 @@ void Write(Random& random, Node& node, const Share& share) {
       share.strings[random(share.strings.size())] = std::make_unique<std::string>(random(200), 's');
       return;
     case 3:
-      for (Word row = random(4) == 0 ? 0 : 38; row < 40 && share.columns > 0; ++row) wide[row][share.column] = random(3);
+      for (Word row = random(4) == 0 ? 0 : 38; row < 40 && share.columns > 0; ++row)
+        wide[row][share.column] = random(3);
       return;
     case 4:
       return node.bulk.resize(std::array{10, 500, 3'000, 40'000}[random(random(8) == 0 ? 4 : 3)], random(2));
@@ -157,7 +166,8 @@ void Branch(Random& random, Node& node, int depth, const Share& share) {
   tine::Group group;
   const Word kind = random(5), seed = random(1 << 30);
   for (std::size_t i = 0; i < count && kind < 3; ++i) {
-    tasks.push_back(tine::fork([=, own = part(i), name = node.name] { return Grow(seed + i + name.size(), depth - 1, own); }));
+    tasks.push_back(
+        tine::fork([=, own = part(i), name = node.name] { return Grow(seed + i + name.size(), depth - 1, own); }));
     Write(random, node, part(count));
   }
   if (kind >= 3) {

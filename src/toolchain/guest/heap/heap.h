@@ -17,7 +17,8 @@ class Heap {
 
   // See AddressSpace for `slice` and `parent`. One that `starts_mixed` touches a page or two for its first objects,
   // rather than a span for each size. See journal/inline-forks.md.
-  constexpr Heap(HeapHost& host, Range slice, AddressSpace* parent, std::int64_t budget_bytes, bool starts_mixed = false)
+  constexpr Heap(HeapHost& host, Range slice, AddressSpace* parent, std::int64_t budget_bytes,
+                 bool starts_mixed = false)
       : host_(&host), slice_(slice), parent_(parent), budget_bytes_(budget_bytes), mixes_(starts_mixed) {}
 
   Address Allocate(std::uint64_t size_bytes);
