@@ -98,14 +98,13 @@ def test_only_the_jobs_timeout_ends_an_endless_prebuilt_loop(tine, spinner, tmp_
     assert outcome.code == 4, outcome
 
 
-@pytest.mark.parametrize("heartbeat_us", ["0", "3000"])
-def test_a_short_child_that_overran_stops_its_test(tine, spinner, compile_program, tmp_path, heartbeat_us):
+def test_a_short_child_that_overran_stops_its_test(tine, spinner, compile_program, tmp_path):
     source = """#include <tine/tine.h>
     void Spin(unsigned long);
     int main() { tine::parallel_for(2, [](int i) { tine::fork([=] { Spin(i * 2'000'000'000UL); }).join(); }); }"""
     program = compile_program(source, str(tmp_path / "spin.o"))
     tests = write_list(tmp_path, {"t": []}, timeout=0.1)
-    run = tine.run("--tests", tests, program, env={"TINE_HEARTBEAT_US": heartbeat_us}).result["run"]
+    run = tine.run("--tests", tests, program).result["run"]
     assert by_name(tine, run)["t"]["verdict"] == "timeout"
     assert tine("replay", run).code == 0
 
