@@ -58,6 +58,9 @@ class RunService {
   // The same, but not random: the next id for an import to try, if it cannot have `taken`.
   virtual RunId IdAfter(RunId taken) const { return IdOfCopy(taken); }
 
+  // kBadInput if it is a cluster that is not yet at the level of commands.
+  virtual Result<> CheckRunsCommands() { return {}; }
+
   // Makes sure that the service has one of `spec.Files()`, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.
   virtual Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) = 0;
@@ -111,6 +114,10 @@ class RunService {
     std::uint64_t left_out = 0;
   };
   virtual Result<Listing> ListSome(const Wanted& /*wanted*/) { return Listing{TRY(List())}; }
+  // The encoded digests that it has of some runs that have just been listed. See report/run_digest.h.
+  virtual std::map<RunId, Bytes> ReadDigestsOf(std::span<const RunId> /*runs*/) { return {}; }
+  // As it would be listed. A cluster reads none of its files for that.
+  virtual Result<RunSummary> Summarise(RunId run) { return TRY(Describe(run)).Summary(); }
   // What a run that has not finished is doing. If there is no timeline, that of its record is the latest.
   virtual Result<Activity> Observe(RunId run) = 0;
   // Empty if there is no cluster.

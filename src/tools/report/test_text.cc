@@ -28,10 +28,11 @@ RunStatus StatusLike(TestVerdict verdict) {
 
 std::string CountTests(const TestCases& tests) {
   std::map<TestVerdict, std::size_t> counts;
+  std::size_t repeats = 0;
   for (const TestCase& test : tests) {
     if (!test.task.is_root()) counts[test.verdict()] += test.count;
+    if (test.is_repeat) repeats += test.count;
   }
-  const std::size_t repeats = std::ranges::count(tests, true, &TestCase::is_repeat);
   std::size_t total = 0;
   std::vector<std::string> parts;
   for (const auto& [verdict, count] : counts) {
@@ -57,7 +58,7 @@ std::string DescribeMember(const TestGroup::Member& member, std::string_view clu
   if (test.label() != test.task_word()) notes.push_back(OneLine(test.label()));
   if (test.seed) notes.push_back(fmt::format("seed {}", *test.seed));
   if (test.is_new()) notes.emplace_back("new");
-  const char* verb = !IsFinished(member.run->status) ? "logs" : test.is_left_over ? "debug" : "replay";
+  const char* verb = !IsFinished(member.run->status) ? "logs" : test.is_left_over ? test.verb_to_look() : "replay";
   const std::string command =
       fmt::format("  tine {} {} --task {}{}", verb, ToString(member.run->id), test.task_word(), cluster_flag);
   return notes.empty() ? command : fmt::format("{:54}  # {}", command, fmt::join(notes, ", "));
