@@ -882,6 +882,8 @@ What that reader restored has had no other reader. It only adds demands, but for
 | `test_verilators_command_line.py`, `test_folder_verilated_again.py` | Stricter: under `--build` every command line must give bounds. The quoted flags of make moved among the doubtful ones, but only for a separate link, which the old case did not try |
 | `test_blame_and_ends.py` | Still exact. A macro's call over two lines is now named by its last, as Verilator does. The two checkouts now give the same C++, since other objects get no names, which `test_folder_verilated_again.py` demands |
 | `test_unseen_by_the_compiler.py`, `test_wild_addresses.py`, `test_verify.py`, `test_harm_to_a_stopped_node.py`, `test_order_of_text_on_a_cluster.py` | Each cut was an expected failure, which now passes or asserts its limit |
+| `test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted` runs with `TINE_HEARTBEAT_US=0` | The same limits and demands, of tasks that have sandboxes. Inline tasks need no thread, so the chain might end well. But it no longer tries that limit with the default setting |
+| `test_a_timeout_adds_nothing_to_the_record_for_each_empty_child` | Stricter: only its mark has gone |
 
 W124's limit still has no test. No frozen release has a Verilated model, and a forged number of rules would not bring back the old runtime.
 
