@@ -8,10 +8,13 @@ from pathlib import Path
 
 import pytest
 
+from harness.disks import can_mount
 from harness.images import image_of, shell_image
 from harness.kernel import tools_image
 from harness.listed import by_name, verdicts, write_list
 from harness.processes import cpu_seconds_below, wait_until
+from releases.frozen import cluster_in_own_network
+from releases.test_frozen_data import thaw
 
 SAVED = r"is saved after (\S+) s of work, since another has its slot"
 RESUMED = r"goes on from its checkpoint on \w+, after (\S+) s of work"
@@ -121,3 +124,24 @@ def test_a_command_with_a_long_file_gives_up_its_slot_and_goes_on_later_where_it
     cluster.check("cancel", other)
     check_timed_out_as_if_undisturbed(cluster, run, tine, folder, timeout=8)
     assert moments(cluster, SAVED) & moments(cluster, RESUMED), cluster.node_logs()
+
+
+@pytest.mark.cluster
+@pytest.mark.skipif(not can_mount(), reason="it needs mount namespaces")
+def test_long_files_that_are_not_delivered_leave_the_disk(cluster_on_disks, folder):
+    cluster = cluster_on_disks(["512m"])
+    command = "head -c 1000000 /dev/urandom >part; for i in $(seq 170); do cat part; done >wave"
+    ran = cluster.run("--tests", write_list(folder, {"t": {"seeds": 6}}, image=str(image_of("cat", "cksum", "head", "seq")),
+                                            command=command, outputs=["none"]))
+    assert ran.code == 0, ran
+
+
+@pytest.mark.cluster
+def test_a_cluster_takes_commands_only_once_its_upgrade_is_finished(folder, tmp_path):
+    job = "--tests", write_list(folder, {"t": {}}, image=str(shell_image()), command="true")
+    thaw("d6533750", "cluster", tmp_path / "c")
+    with cluster_in_own_network(tmp_path / "c") as cluster:
+        refused = cluster.up(3).run(*job)
+        assert refused.code == 2 and "commands need level 10, and the cluster is at level 9" in refused.stderr, refused
+        cluster.check("cluster", "finish-upgrade")
+        cluster.check("run", *job)

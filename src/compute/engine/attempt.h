@@ -89,6 +89,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void OnMade(const Hash& hash, std::size_t size_bytes) override;
   void OnRead(const Ref& ref, std::size_t size_bytes) override;
   std::uint32_t SiblingsHere() const override;
+  bool MayRunInline() const override { return !start_.remake; }
+  bool HasBacklog() override;
   // For a result that is too large to travel.
   Result<Hash> Put(ByteView bytes) override;
   std::vector<Edit> Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) override;
@@ -149,6 +151,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Reader reader_{*this};
   AttemptCheckpoints checkpoints_{driver_, start_};
   std::optional<KeptSeries> kept_;
+  const SpillRelief::Member* in_test_ = nullptr;
   Sleeper sleeper_;
   TurnWatch turn_watch_;
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.

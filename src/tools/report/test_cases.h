@@ -28,7 +28,7 @@ enum class Novelty : std::uint8_t {
 
 struct TestCase {
   TaskId task;
-  std::uint32_t count = 1;  // Over 1 only for a very long series of unfinished ones.
+  std::uint32_t count = 1;  // Over 1 only for a very long series of unfinished ones, and in a RunDigest.
   std::optional<std::string> failure;
   std::optional<std::string> error;  // Why it has no verdict, or not all of its output.
   std::vector<Stretch> text;         // Its descendants' too, in program order.
@@ -37,6 +37,7 @@ struct TestCase {
   bool shares_name = false;
   std::optional<std::uint32_t> seed;
   bool is_numbered = false;  // Its name ends in a number that its section's `seeds` gave it.
+  bool is_command = false;
   std::optional<std::chrono::nanoseconds> cpu_time;
   bool timed_out = false;
   bool is_left_over = false;       // The run was aborted before its join, so it has no step to replay.
@@ -49,11 +50,15 @@ struct TestCase {
   struct Waived {
     std::string failure;
     std::string reason;  // The waiver's.
+    TINE_FIELDS(failure, reason)
   };
   std::optional<Waived> waived;
   std::shared_ptr<const std::vector<Waiver>> waivers;  // Those of its section. May be null.
   std::string unneeded_waiver;  // The reason of one that covers it, if it has passed and no test needed that.
   bool is_repeat = false;       // It has passed, but only as a copy of an earlier test of its section.
+  // For a RunDigest.
+  TINE_FIELDS(task, count, failure, error, name, shares_name, seed, is_numbered, cpu_time, timed_out, is_left_over,
+              is_reason_partial, is_pending, running_for, waived, unneeded_waiver, is_repeat)
 
   // Sets `failure` or `waived`, or clears both.
   void SetFailure(std::optional<std::string> why);
@@ -65,6 +70,8 @@ struct TestCase {
   std::string_view section() const;
   // Its name, or else its id.
   std::string label() const;
+  // Of the `tine` command by which to look into it, once its run has ended.
+  const char* verb_to_look() const { return is_command ? "logs" : "debug"; }
   // What to give --task, as a word for the shell.
   std::string task_word() const;
 };
