@@ -189,6 +189,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
 | [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed |
 | [W661](W661-an-excuse-hides-a-stop.md) | An excused line made a test pass whatever else Verilator had counted | fixed |
+| [W667](W667-a-waiver-hides-errors-that-uvm-counts.md) | A waiver hid errors that only UVM's summary showed | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |

@@ -152,6 +152,14 @@ def test_uvms_summary_may_count_only_the_excused_lines(tine, compile_program, tm
     assert verdicts(tine, ran.result["run"]) == {"all": "passed", "more": "failed", "fatal": "failed"}
 
 
+def test_nor_may_it_count_more_than_the_waived_ones(tine, compile_program, tmp_path):
+    line = "say=UVM_ERROR a.sv(3) @ 5: env [SB] parity differs"
+    tests = {"all": [line, line, "say=UVM_ERROR :    2"], "more": [line, "say=UVM_ERROR :    2"], "named": ["say=UVM_ERROR :    7"]}
+    waivers = [KNOWN | {"test": "*"}, {"test": "named", "error": "UVM_ERROR : +7", "reason": "BUG-7"}]
+    ran = tine.run("--tests", write_list(tmp_path, tests, waivers), compile_program(SUBJECT))
+    assert verdicts(tine, ran.result["run"]) == {"all": "waived", "more": "failed", "named": "waived"}
+
+
 STOPS = """
 module tb;
   initial begin

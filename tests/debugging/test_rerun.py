@@ -52,7 +52,7 @@ def check_reruns_of_a_bench(tine, tmp_path):
     return run
 
 
-def test_a_bench_runs_again_with_one_thing_changed(tine, tmp_path):
+def test_a_bench_is_run_again_with_one_thing_changed(tine, tmp_path):
     run = check_reruns_of_a_bench(tine, tmp_path)
     assert [each["run"] for each in json.loads(tine.check("ls", "--night", "monday", "--json"))] == [run]
     assert "with a new error" in tine.check("ls")

@@ -149,9 +149,9 @@ bool LineSearch::IsKnownLine(std::string_view part) const {
 }
 
 bool LineSearch::IsExcused(std::string_view part, std::string_view error) {
-  if (!excuse_.in_line || !RE2::PartialMatch(AsShown(std::string(part), has_old_rules_), *excuse_.in_line)) {
-    return false;
-  }
+  const bool matches =
+      excuse_.in_line && RE2::PartialMatch(AsShown(std::string(part), has_old_rules_), *excuse_.in_line);
+  if (!matches && !IsKnownLine(part)) return false;
   if (std::exchange(excused_.last_line, line_number_) == line_number_) return true;
   const bool is_stop = error.ends_with(": Verilog $stop");
   if (error.starts_with('%') && !(is_stop && line_number_ == excused_.line_of_own_stop)) {
@@ -180,8 +180,8 @@ void LineSearch::SearchBytes(std::string_view part, bool starts_line, bool ends_
   };
   std::string_view error = has_old_rules_ ? SimulatorErrorIn(starts_line ? part : "") : SimulatorErrorWithin(part);
   if (error.empty() && knows_other_simulators_) error = OtherSimulatorsErrorIn(part);
-  if (!error.empty() && !IsExcused(part, error) && !IsKnownLine(part)) findings_.simulator_error = found(error);
-  if (!findings_.error_count && CountsErrors(part, has_old_rules_) && !CountsOnlyExcused(part)) {
+  if (!error.empty() && !IsExcused(part, error)) findings_.simulator_error = found(error);
+  if (!findings_.error_count && CountsErrors(part, has_old_rules_) && !CountsOnlyExcused(part) && !IsKnownLine(part)) {
     findings_.error_count = found(part);
   }
 

@@ -55,7 +55,7 @@ class LineSearch {
 
   // A line that matches it is no simulator's error, and UVM's summary may count it.
   void Excuse(const std::optional<std::string>& pattern);
-  // Such lines, as a terminal shows them, are found neither as a simulator's error nor by `fail`.
+  // Such lines, as a terminal shows them, are excused, and are not found by `fail` either.
   using IsKnown = std::function<bool(std::string_view line)>;
   void PassOver(IsKnown is_known) { is_known_ = std::move(is_known); }
 

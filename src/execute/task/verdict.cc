@@ -169,6 +169,7 @@ Result<bool> IsExcused(const TestSetup& setup, const std::string& failure, const
 std::optional<std::string> DescribeBadLine(const LineSearch::Findings& found) {
   if (found.simulator_error) return WithPlace(found.simulator_error->text, *found.simulator_error);
   if (found.fail) return WithPlace("a line matches fail: " + found.fail->text, *found.fail);
+  if (found.error_count) return WithPlace("UVM's summary has " + found.error_count->text, *found.error_count);
   return std::nullopt;
 }
 
@@ -181,7 +182,6 @@ Result<std::optional<std::string>> FindFirstFailure(const TestSetup& setup, cons
     return TRY(ExplainFailure(*failure, found, rules_version, files));
   }
   if (std::optional<std::string> reason = DescribeBadLine(found)) return reason;
-  if (found.error_count) return WithPlace("UVM's summary has " + found.error_count->text, *found.error_count);
   if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, logs, rules_version, files));
   if (rules_version >= kRulesOfEvidence && !logs.unwritten.empty()) {
     return fmt::format("it did not write {}, which logs names", logs.unwritten.front());
