@@ -61,13 +61,57 @@ So a profile is worth a fifth to a third more. It belongs in `ActivityProfile::O
   Runs that did not share a core differed by up to half, and for a while seemed to confirm the model.
 - Charging a chunk for its own lines when choosing what stays awake changed nothing, on three designs.
 
-## Where it stands
+## Where the time goes
 
-[The manual](../docs/skipping.md#what-it-gains) has the times: 0.72 of Verilator's default build, against a target of 0.40. The prototype had 0.29 to 0.40 on four of these designs, and 0.11 on OpenTitan.
-Part of the gap is the base: here the ordinary Tine build takes 0.8 to 1.0 of the default, where the prototype's host gave 0.53 to 0.77. Part is the tables: the runtime's comparing is 22 to 30% of a run. In OpenTitan five large chunks take 28% of the time, and `memset` another 4%; scratch arrays of over 2 KiB, which cannot sleep, are suspected. That was not traced.
+[The manual](../docs/skipping.md#what-it-gains) has the times. The target was 0.40 of Verilator's default build. The prototype had 0.40 on VeeR EL2, 0.38 on C906 and 0.11 on OpenTitan. It stays off by default, because a busy design is slower.
 
-It stays off by default, because a busy design is slower. To try next, in order: find what keeps OpenTitan awake; compare inline, or leave out Verilator's copies of registers when their readers are awake anyway;
-keep the ordinary function beside its chunks, for when all are busy; a profile.
+The host had no hardware counters. So shares are `perf`'s samples of time, and counts come from a copy of the runtime that prints them at each plan. *Work* is the compiler's estimate of instructions, which takes every loop for six turns.
+Both designs are from Verilator 5.052. VeeR runs CoreMark, and OpenTitan its AES test, with the fix below. Its counts are from cycles near 240,000, and its shares from the first 250,000.
+
+| In one cycle | VeeR EL2 | OpenTitan |
+|---|---|---|
+| Work in chunks, if none slept | 91,500 | 1,716,000 |
+| Work that runs | 55,000 (60%) | 162,000 (9.5%) |
+| Of that, in chunks kept awake as busy | 30,000 | 105,000 |
+| Of that, in chunks that reached outside | 50 | 700 |
+| Chunks reached; run | 245; 140 | 2,200; 505 |
+| Lines of 32 bytes compared after a run | 900 | 3,440 |
+| Runs after which that found a change | 40 | 110 |
+| Readers visited | 300 | 740 |
+| Calls of `before`; lines that they watch | 29; 24 | 149; 143 |
+
+| Share of the time | VeeR EL2 | OpenTitan |
+|---|---|---|
+| Chunks | 56% | 39% |
+| `after`: comparing and waking | 20% | 17% |
+| `before` and `enter` | 5% | 11% |
+| Verilator's functions: tests of triggers and flags, and calls | 4% | 24% |
+| The rest: start-up, the kernel and processes with delays | 16% | 9% |
+
+**VeeR's gap is two factors of about 1.5.** The prototype's base, clang `-O2`, took 0.51 of the default, and Tine's ordinary build took 0.53 there. It takes 0.80 here. So that factor is not in the skipping, nor in the level of optimisation.
+The host's load or the test is suspected, and that was not traced. The other is 1.17 of the ordinary build, against the prototype's 0.78. Chunks and the rest alone come to 0.84, and the runtime and its checks add 0.33.
+No large chunk is held awake by a call. 60% of the work runs, where the inputs of 32% change, and the difference is the guessed grouping.
+
+**OpenTitan's gap was one fault, and is now mostly overhead.** Nine calls of `VL_ZERO_RESET_W` [kept large loops awake](bugs/B750-wide-functions-never-sleep.md), and exposed their variables. Large scratch arrays, the first suspect, were not the cause.
+Now a tenth of the work runs, as the prototype's 0.11 suggests, but over half of the time goes into deciding so. Verilator's functions take about 10 ns for each chunk reached. The one for the clock's edge is 229 KB of code, so misses of the instruction cache are suspected.
+
+| Change | Time, over that before it |
+|---|---|
+| `VL_ZERO_RESET_W` becomes a fill | OpenTitan 0.73: 62.8 s against 86.1 s for the whole test, once. Only the six files that call it were rebuilt |
+| A chunk's shared locals are known to be readable | VeeR 1.00, twice |
+| That, and [the module too](bugs/B751-newer-models-are-not-known-to-be-readable.md) | VeeR 0.96 to 0.98, three times. Its ordinary build 0.98, twice |
+
+Each pair ran at once on one core, and gave the same text. VeeR ran 200,000 cycles. Before these, OpenTitan took 0.55 of the default build, in runs that were apart and had no debug information. So it now takes about 0.40.
+
+### Next, in order of the gain to expect
+
+The gains are bounds or estimates from the tables above.
+
+1. **A profile.** By the model of the cost it is worth a fifth to a third. Two of three runs on VeeR, and four of five on OpenTitan, wake nobody.
+2. **Pass over sleeping chunks in bulk:** up to 24% of OpenTitan. The prototype kept a bit for each chunk, tested many with one load, and flattened the calls. Here each costs a test and a branch, and each segment an epoch's test and a count.
+3. **Compare less:** up to 20%. A chunk compares 6 or 7 whole lines for each run, at about 13 instructions each, and must wait for its own narrow stores. The prototype compared values that were still in registers.
+4. **Keep `before` out of the usual path:** up to 11% of OpenTitan. Clocks that a process drives are exposed, so many chunks of about ten instructions watch one line each. One comparison could serve all the watchers of a line.
+5. **Keep the ordinary function beside its chunks,** for when all are busy. That is what would let it be on by default.
 
 ## Verilator's own tests
 

@@ -347,6 +347,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B390](B390-a-sound-seed-is-refused-after-a-branch.md) | A sound seed is refused after a shared boot | open |
 | [B440](B440-cached-objects-of-an-earlier-driver.md) | The tests' cache of objects outlived a change to `tine-c++`'s flags | fixed |
 | [B450](B450-a-run-that-fits-passes-its-quota.md) | A run that fits its user's quota was aborted for passing it | fixed |
+| [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
+| [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

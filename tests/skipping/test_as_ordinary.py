@@ -1,6 +1,7 @@
 """Whatever a user can see of a model, or do to it, goes as in the ordinary build."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -100,3 +101,39 @@ def test_the_audit_needs_a_number():
 def test_logic_that_uses_no_signal_compiles(tmp_path):
     model = Model("verilator", tmp_path, 'module tb(input clk); always @(posedge clk) $c("extern int n; n = 1;"); endmodule')
     assert b".chunk." in model.compile("model.cpp", "model.o", "-O1", "-ftine-skip").read_bytes()
+
+
+WIDE_FUNCTION = """module tb(input clk); int n; logic [176:0] key = 1, mixed; logic [31:0] after = 7;
+    function automatic logic [176:0] step(logic [176:0] in); logic [176:0] out;
+        if (in[0]) out[176:150] = in[26:0]; out[149:0] = in[150:1] ^ {5{in[176:147]}}; return out; endfunction
+    always_comb begin mixed = key; for (int i = 0; i < 100; i++) mixed = step(mixed) + 177'(i); end
+    always @(posedge clk) begin n <= n + 1; if (n % 100 == 0) key <= mixed; if (n % 250 == 0) $display("%h", mixed); end endmodule"""
+
+
+def functions_of(model, *flags):
+    """The optimised text of each, by its first line."""
+    text = call(COMPILER, *flags, *model.flags, "-S", "-emit-llvm", "model.cpp", "-o", "-", cwd=model.folder).stdout
+    return dict(re.findall(r"^(define [^\n]*)\n(.*?)^}", text, re.MULTILINE | re.DOTALL))
+
+
+@pytest.mark.parametrize("verilator", VERILATORS[1:])
+def test_clearing_a_wide_variable_keeps_no_logic_awake(tine, tmp_path, verilator):
+    model = Model(verilator, tmp_path, WIDE_FUNCTION)
+    assert any("VL_ZERO_RESET_W" in body for head, body in functions_of(model, "-O1").items() if "___nba_" in head or "___eval_body" in head)
+    chunks = [body for head, body in functions_of(model, "-O1", "-ftine-skip").items() if ".chunk." in head]
+    assert chunks and not any("VL_ZERO_RESET_W" in body for body in chunks)
+    (tmp_path / "main.cpp").write_text(
+        '#include "Vtb.h"\nint main() { Vtb top; for (int i = 0; i < 4000; ++i) top.clk = i % 2, top.eval(); }')
+    bench = model.compile("main.cpp", "main.o")
+    skipping, ordinary = (tine.run(model.link(name, model.compile("model.cpp", f"{name}.o", "-O1", flag, "-ftine-skip-audit=1"), bench)).stdout
+                          for name, flag in (("skipping", "-ftine-skip"), ("ordinary", "-fno-tine-skip")))
+    assert skipping == ordinary and len(set(skipping.splitlines())) == 8
+
+
+@pytest.mark.parametrize("flag", ["-ftine-skip", "-fno-tine-skip"])
+@pytest.mark.parametrize("verilator", VERILATORS)
+def test_signals_may_be_loaded_ahead_of_a_branch(tmp_path, verilator, flag):
+    model = Model(verilator, tmp_path, "module tb(input clk, pick, input [7:0] a, b, output logic [7:0] n);"
+                  " always @(posedge clk) n <= pick ? a + n : b; endmodule")
+    heads = [head for head in functions_of(model, "-O1", flag) if re.search("___(eval_(body__)?nba|nba_sequent)", head)]
+    assert heads and all("dereferenceable" in head for head in heads)

@@ -6,14 +6,26 @@
 namespace tine {
 namespace {
 
+// What it runs before its first choice. Later Verilators begin with a `do {} while (false)`, which makes empty blocks.
+llvm::SmallVector<const llvm::Instruction*> OpeningOf(const llvm::Function& function) {
+  llvm::SmallVector<const llvm::Instruction*> opening;
+  const llvm::BasicBlock* block = &function.getEntryBlock();
+  do {
+    llvm::append_range(opening, llvm::make_pointer_range(*block));
+    block = block->getSingleSuccessor();
+  } while (block != nullptr && block->getSinglePredecessor() != nullptr);
+  return opening;
+}
+
 // Whether it uses the object behind its one argument before it could test that for null. A name is no proof.
 bool StartsByUsingArgument(const llvm::Function& function, const llvm::StructType* type) {
+  const auto opening = OpeningOf(function);
   const llvm::Value* variable = nullptr;
   const auto is_argument = [&](const llvm::Value* value) {
     const auto* load = llvm::dyn_cast<llvm::LoadInst>(value);
     return load != nullptr && load->getPointerOperand() == variable;
   };
-  for (const llvm::Instruction& instruction : function.getEntryBlock()) {
+  for (const llvm::Instruction& instruction : llvm::make_pointee_range(opening)) {
     if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction)) {
       if (store->getPointerOperand() == variable) return false;
       if (store->getValueOperand() == function.getArg(0)) variable = store->getPointerOperand();

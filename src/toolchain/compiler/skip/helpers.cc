@@ -83,6 +83,22 @@ bool IsAccessor(const llvm::Function& function) {
          llvm::any_of(function.args(), [](const llvm::Argument& one) { return one.getType()->isPointerTy(); });
 }
 
+// Verilator clears a function's wide variables by a call into its library, whose code cannot be read from here. Returns
+// whether it was such a call, and is now a fill.
+bool ReplaceClearing(llvm::CallBase& call) {
+  constexpr std::uint64_t kWordBits = 32;
+  if (!call.getCalledOperand()->getName().starts_with("_Z15VL_ZERO_RESET_Wi") || call.arg_size() != 2) return false;
+  const auto* bits = dyn_cast<llvm::ConstantInt>(call.getArgOperand(0));
+  llvm::Value* words = call.getArgOperand(1);
+  if (bits == nullptr || !words->getType()->isPointerTy() || call.getType() != words->getType()) return false;
+  llvm::IRBuilder<> builder(&call);
+  builder.CreateMemSet(words, builder.getInt8(0), llvm::alignTo(bits->getZExtValue(), kWordBits) / 8,
+                       llvm::Align(kWordBits / 8));
+  call.replaceAllUsesWith(words);
+  call.eraseFromParent();
+  return true;
+}
+
 }  // namespace
 
 void Helpers::RemoveVariables(llvm::Function& function) {
@@ -132,6 +148,7 @@ const Helper* Helpers::Find(const llvm::CallBase& call) {
 
 void Helpers::ExposeAddresses(llvm::Function& function) {
   for (llvm::CallBase* call : CallsIn(function)) {
+    if (ReplaceClearing(*call)) continue;
     const Reading* reading = ReadIfListed(*call);
     if (reading == nullptr || !reading->is_flat) continue;
     if (IsAccessor(*call->getCalledFunction())) {

@@ -43,6 +43,10 @@ class Outliner {
     PassGuards({});
     builder_.CreateRet(builder_.CreateLoad(builder_.getInt32Ty(), events_));
     chunk_->addParamAttr(1, llvm::Attribute::NoAlias);
+    // Or a load of a local could not be moved out of a branch, as it can in the whole function.
+    if (shared_.kept.size_bytes != 0) chunk_->addDereferenceableParamAttr(1, shared_.kept.size_bytes);
+    chunk_->addParamAttr(
+        1, llvm::Attribute::getWithAlignment(whole_.getContext(), llvm::Align(abi::skip::BlockLayout::kAlignment)));
     for (Instruction& instruction : llvm::instructions(*chunk_)) {
       for (llvm::Use& operand : instruction.operands()) {
         if (Value* own = OwnVersionOf(operand); own != operand) operand.set(own);
