@@ -855,3 +855,10 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 |---|---|
 | `test_a_node_that_was_down_when_a_job_ended_gets_its_history`, which was expected to fail, became `test_a_lead_that_was_never_sent_a_jobs_history_goes_on_from_it` | It looked for a file on every node, and now only four have one. The new test shows that a lead without the file uses it. Nodes that are down are in `history_exchange_test.cc` |
 | `Histories.AreEachUsersOwnAndForgottenIfDamaged` calls `Read` and `Parse` | They replace `Load`. It asserts the same |
+
+A second reader, who did not write 75710075, compared both with their text at 2ce7573b.
+
+| Change | Verdict |
+|---|---|
+| The missed history | **Right, and stricter than a test that was expected to fail.** The old one demanded a file on every node, which is a means. The new one passes only if a lead without the last history extends it. It stops no node, so that half of NSH1 rests on the unit test, whose transport never loses or delays a message. The reader tried it by hand on six real nodes, killing each night's lead before the next: in five nights of five the longest test started first |
+| `Histories.AreEachUsersOwnAndForgottenIfDamaged` | **As strict.** The same three cases, with the same inputs. It no longer goes through `Load`, so it does not show that a damaged file gives an empty history to a fork, only that it is not read |

@@ -38,7 +38,7 @@ and run no task twice. On four nodes with disks of 512 MiB the job survives losi
 of the night peaks at 422 MB instead of 2,606.
 
 **Other tasks.** A quicksort in place kept a copy of its array for each level. So a task that ends retires the blobs of its own writes that its
-result does not name. A remake does not, since those may be what it is run for.
+result does not name, which is all of them if it has failed ([H730](bugs/H730-sound-tests-given-up-for-the-spill-of-ended-ones.md)). A remake does not, since those may be what it is run for.
 
 **Weak.** A task other than the root retires nothing until it ends, nor what its children made. And a fork that stays open holds back all that comes after it. Memory that is written twice
 between two forks, with a join between, is missed.

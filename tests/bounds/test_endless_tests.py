@@ -20,6 +20,7 @@ void Grow(std::string how, unsigned long x, unsigned long mebibytes) {
     if (dump != nullptr) std::fwrite(kept.back().data(), 1, 1 << 20, dump);
   }
   std::printf("%lu\n", kept.front()[7]);
+  if (how == "abort") std::abort();
 }
 int main(int, char** argv) {
   const auto grow = [=] { Grow(argv[1], std::atol(argv[2]), std::atol(argv[3])); };
@@ -36,3 +37,18 @@ def test_the_others_end_and_it_is_named(nodes, how, cluster_on_disks, compile_pr
     outcome = cluster.run("--tests", tests, compile_program(GROWS))
     assert outcome.code == 4 and "test endless was given up" in outcome.result["reason"], outcome
     assert verdicts(cluster, outcome.result["run"]) == dict.fromkeys(SOUND, "passed") | {"endless": "unfinished"}
+
+
+def test_each_of_two_is_named(cluster_on_disks, compile_program, tmp_path):
+    endless = {"leaks": ["leak", "99", str(10**9)], "dumps": ["dump", "98", str(10**9)]}
+    outcome = cluster_on_disks(["512m"]).run("--tests", write_list(tmp_path, endless), compile_program(GROWS))
+    assert all(f"test {name} was given up" in outcome.result["reason"] for name in endless), outcome
+
+
+@pytest.mark.parametrize("how, verdict", [("leak", "passed"), ("abort", "failed")])
+def test_the_memory_of_those_that_have_ended_leaves_the_disk(how, verdict, cluster_on_disks, compile_program, tmp_path):
+    """Each fits by itself, and frees its memory or fails. Together they write twice the disk (H730)."""
+    cluster = cluster_on_disks(["512m"])
+    tests = {f"large-{number}": [how, str(number), "170"] for number in range(6)}
+    outcome = cluster.run("--no-backtrace", "--tests", write_list(tmp_path, tests), compile_program(GROWS))
+    assert verdicts(cluster, outcome.result["run"]) == dict.fromkeys(tests, verdict), outcome

@@ -438,6 +438,12 @@ void Forks::ReleaseGivenUp() {
   if (held.empty()) return;
   const Fork& fork = *Find(held.begin()->first);
   if (icl::length(fork.unfinished) > held.size() && ready_bytes_ <= link_.options().result_bytes) return;
+  // Only the first is joined, so its error speaks for the rest.
+  constexpr std::size_t kMostNamed = 5;
+  std::string& reason = held.begin()->second.message;
+  for (const auto& [task, error] : held | std::views::take(kMostNamed) | std::views::drop(1))
+    reason += "; " + error.message;
+  if (held.size() > kMostNamed) reason += fmt::format("; and {} more were given up", held.size() - kMostNamed);
   for (const auto& [task, error] : std::exchange(held, {})) MakeReady(*Find(task), Find(task)->IndexOf(task), error);
 }
 

@@ -75,6 +75,7 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
     result_.drew_entropy = random_calls_ > 0;
   }
   TRY(host_.log().Commit());
+  if (result_.outcome == Outcome::kFailed && task_.fork && inspector_ == nullptr) memory_.Abandon();
   return std::move(result_);
 }
 

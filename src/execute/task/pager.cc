@@ -470,7 +470,8 @@ void Pager::Discard(Range range) {
   private_.Zero(range);
   for (const BlockIndex block : KeysIn(writable_.entries(), range)) writable_.Drop(block);
   evicted_marks_.Forget(range);
-  evicted_.erase(evicted_.lower_bound(range.first_block()), evicted_.lower_bound(range.end_block()));
+  auto next = evicted_.lower_bound(range.first_block());
+  while (next != evicted_.end() && next->first < range.end_block()) ForgetEvicted((next++)->first);
 }
 
 Result<> Pager::Finish(WriteSet* writes) {

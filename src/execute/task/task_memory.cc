@@ -164,7 +164,15 @@ Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
     if (const Ref* ref = edit.bytes.ref()) own_blobs_.erase(ref->hash);
   }
   host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
+  own_blobs_.clear();
   return delta;
+}
+
+void TaskMemory::Abandon() {
+  for (const OwnWrite& write : pager_.TakeEvicted()) {
+    if (const Ref* ref = write.edit.bytes.ref()) own_blobs_.insert(ref->hash);
+  }
+  if (!own_blobs_.empty()) host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
 }
 
 void TaskMemory::SaveRest(CheckpointWriter& writer) {

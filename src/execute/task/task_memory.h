@@ -48,6 +48,8 @@ class TaskMemory {
   Result<bool> HasWritten(const RangeSet& ranges);
   // The end of a task that is not the root. Writes in `dropped` are left out.
   Result<Delta> Finish(const RangeSet& dropped);
+  // The end of one that has failed, so that none of its writes is wanted. It may follow Finish.
+  void Abandon();
 
   // Two tasks whose memory differs have different digests, provided that each merge is folded in by its caller.
   const Hash& digest() const { return digest_; }
