@@ -862,3 +862,10 @@ A second reader, who did not write 75710075, compared both with their text at 2c
 |---|---|
 | The missed history | **Right, and stricter than a test that was expected to fail.** The old one demanded a file on every node, which is a means. The new one passes only if a lead without the last history extends it. It stops no node, so that half of NSH1 rests on the unit test, whose transport never loses or delays a message. The reader tried it by hand on six real nodes, killing each night's lead before the next: in five nights of five the longest test started first |
 | `Histories.AreEachUsersOwnAndForgottenIfDamaged` | **As strict.** The same three cases, with the same inputs. It no longer goes through `Load`, so it does not show that a damaged file gives an empty history to a fork, only that it is not read |
+
+## Inline forks: changes that have had no second reader
+
+| Change | Why |
+|---|---|
+| `test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted` runs with `TINE_HEARTBEAT_US=0` | Inline tasks need no thread, so its chain of 200 might end well. It demands what it did, of tasks that have sandboxes |
+| `test_a_timeout_adds_nothing_to_the_record_for_each_empty_child` is no longer expected to fail | H430 is fixed |

@@ -288,7 +288,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H221](H221-jobs-never-end-after-two-restores.md) | Jobs never end after a partial cut, changes of the cluster and two restores of etcd | open |
 | [H370](H370-overload-outlasts-its-cause.md) | A short overload outlasted its cause | fixed |
 | [H371](H371-dead-members-of-etcd-stay.md) | Dead members of etcd were never replaced | fixed |
-| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | open |
+| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | fixed |
 | [H431](H431-a-closed-fst-crashed-its-child.md) | A child crashed at a flush of an inherited FST that it had closed | fixed |
 | [H462](H462-an-answer-has-no-room-beside-its-saved-tasks.md) | A local run's answer has no room beside its saved tasks | open |
 | [H470](H470-a-replacement-spreads-one-members-wrong-file.md) | Replacing a member spread one node's wrong cluster.toml | fixed |
@@ -300,6 +300,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H501](H501-undelivered-long-files-fill-the-disk.md) | A command's undelivered long files fill its node's disk | fixed |
 | [H540](H540-a-chunk-without-signals-crashes-the-compiler.md) | Logic that used no signal crashed the compiler under `-ftine-skip` | fixed |
 | [H620](H620-a-leaking-test-aborts-its-list.md) | A test that leaks or dumps without end aborts its list | fixed |
+| [H730](H730-sound-tests-given-up-for-the-spill-of-ended-ones.md) | Sound tests are given up for the spill of those that have ended | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -347,6 +348,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B390](B390-a-sound-seed-is-refused-after-a-branch.md) | A sound seed is refused after a shared boot | open |
 | [B440](B440-cached-objects-of-an-earlier-driver.md) | The tests' cache of objects outlived a change to `tine-c++`'s flags | fixed |
 | [B450](B450-a-run-that-fits-passes-its-quota.md) | A run that fits its user's quota was aborted for passing it | fixed |
+| [B731](B731-only-the-first-test-given-up-is-named.md) | Only the first test that is given up is named | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

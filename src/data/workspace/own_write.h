@@ -46,8 +46,9 @@ void Expand(std::span<const WrittenLine> lines, BlockChanges& changes, Block& co
 struct OwnWrite {
   Mask stored;
   Mask changed;
-  Edit edit;  // Covers both.
-  TINE_CHECKPOINTED((stored, changed, edit), ())
+  Edit edit;    // Covers both.
+  Hash digest;  // See DigestOfWrites.
+  TINE_CHECKPOINTED((stored, changed, edit, digest), ())
 
   bool is_exact() const { return edit.mask.count() == stored.count() + changed.count(); }
 };
