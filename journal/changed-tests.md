@@ -845,9 +845,16 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 | `test_the_maker_of_a_file_that_was_appended_to_replays` expects 2 from the appender's replay, with its step matched | What it appended is not compared, and an incomplete answer now exits with 2 |
 | The first run of `test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks` has no `timeout` | Every test that has one now logs its end, so its log would lack nothing. A rerun from such a log is never timed out, as was already so for a test of over 8,192 ticks |
 | The two tests of aborts in 7cd102ed wait for another sign | See that commit |
-| `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
-| `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |
 | `test_a_mistake_gets_its_file_line_and_remedy_and_makes_no_run` expects the keys to begin with `after, args` | A list has a new key, and the message names them in order |
+
+## Release 0.7.0: seven members of etcd, by a second reader
+
+The reader wrote none of [that design](one-absent-host.md), and compared the tests with their text at 2ce7573b.
+
+| Change | Verdict |
+|---|---|
+| `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes | As strict. It still compares every seat's rack, no rack has over three of seven, and both old answers are kept for eleven nodes |
+| `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves five nodes of 48, where it left four | **It was weaker, and has been mended.** Its demands were the same. But with five nodes, the last is a holder beyond the 32 best ranked for 4.8% of runs, where it was for 13%. So 24 jobs met the case of [NNG4](bugs/NNG4-holders-far-down-the-ranking.md) 69% of the time, and not 96%. The reader raised them to 72, which gives 97%. These figures are by counting, for ranks that are independent and even |
 
 ## Release 0.7.0: histories are asked for
 

@@ -46,6 +46,13 @@ For the logs that was all. For etcd, "six reports will do" was our first guess, 
 | It may be paused, as a candidate or a leader, with votes or acknowledgements that old disks have since forgotten. The usual round ends each member's election, and cannot end that one's | Each of the six stops its etcd, and saves a term 2^20 beyond any that one of them has seen. They repeat that until all have the same. etcd has no command for it, so the node adds the one record to its log |
 | Seven seats need not have had seven voters | A member's charter says that it has seen seven, and six ever since. No eviction leaves five until four members have saved the opposite |
 
+A second reader found two more, and showed each on the members' state machines.
+
+| Fault | Rule |
+|---|---|
+| A member could go back to the round of all seven, whose stale reports clear other laggards ([L680](bugs/L680-two-rounds-clear-four-laggards.md)) | It begins a new life first |
+| A learner that had just been promoted reported no log ([L681](bugs/L681-a-promoted-learner-hides-its-log.md)) | It does without nobody until it has saved a vote |
+
 | Not taken | Why |
 |---|---|
 | Refusing the absent member's certificate, as a fence | It writes on streams that the others dial, which etcd does not check against the list |

@@ -21,3 +21,5 @@ waited for the late answers to other calls. And a new lease was not renewed unti
 Now a renewal goes out each half of a lease while none is confirmed, on connections of its own, and waits for no answer (`etcd/renewal_poster.h`). The test then passed 20 times of 20, at a load of about 90.
 
 **Not shown:** a burst of 900 submissions on three cores. 193 were accepted in 150 s, against 184 under 0.6.0, before users' calls were queued.
+
+**Slower still:** with each reply 7 or 15 s late, which is more than a lease, one submission was silent for 300 s, and two exited with 4 and made no run. Two jobs that were in flight ended 5 and 15 s after relief. That was once each, on three nodes.

@@ -84,6 +84,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L460](L460-a-power-cut-lost-a-local-runs-progress.md) | Without a cluster, a power cut lost what a run had shown | fixed |
 | [L461](L461-a-cancel-while-an-answer-took-the-saved-tasks-room.md) | A cancel lost a local run's saved tasks while its answer was taking their room | fixed |
 | [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md) | A kill loses a local run's saved tasks while its answer is taking their room | fixed |
+| [L680](L680-two-rounds-clear-four-laggards.md) | Two rounds of reports could clear a quorum of members that lack a commit | fixed |
+| [L681](L681-a-promoted-learner-hides-its-log.md) | A member that had just been promoted hid its log after a power cut | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -298,6 +300,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H480](H480-an-audits-first-page-swelled-a-node.md) | The first page of an audit swelled a node | fixed |
 | [H540](H540-a-chunk-without-signals-crashes-the-compiler.md) | Logic that used no signal crashed the compiler under `-ftine-skip` | fixed |
 | [H620](H620-a-leaking-test-aborts-its-list.md) | A test that leaks or dumps without end aborts its list | fixed |
+| [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

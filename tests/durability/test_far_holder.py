@@ -19,7 +19,8 @@ def test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down
     for node in others[quorum:]:
         os.killpg(node["pid"], signal.SIGKILL)
     wait_until(lambda: cluster.run(HELLO).code == 0, "the few that are left take jobs", timeout_s=90)
-    jobs = [cluster.run(*new_job(f"job{i}")) for i in range(24)]
+    # For one run in 21, the last node is a holder and is not among the 32 best ranked.
+    jobs = [cluster.run(*new_job(f"job{i}")) for i in range(72)]
     assert [job.stderr for job in jobs if not (job.result and job.result["acknowledged"])] == []
     kept = [job.result["run"] for job in jobs if last["id"] in job.result["replicas"]]
     assert kept

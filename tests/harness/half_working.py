@@ -104,6 +104,10 @@ class HalfWorkingCluster(Cluster):
         """Nobody can dial the node, clients included, and what was dialled is cut. It can still dial out."""
         self._drop("", [self._ports[node_id]])
 
+    def close_port_number(self, port: int) -> None:
+        """Likewise, for a node that is not among the cluster's own."""
+        self._drop("", [str(port)])
+
     def close_peer_port(self, node_id):
         """No other member of etcd can dial its member."""
         seats = tomllib.loads((self.dir / "cluster.toml").read_text())["etcd"]

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -12,9 +13,11 @@ import pytest
 
 from harness.examples import EXAMPLES
 from harness.gated import GATED_TESTS, GatedJob
+from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
 
 FLAGS = ("--slots", 1, "--memory", "256M")
+FIRST_PORT = 15000
 
 
 class Pool:
@@ -23,7 +26,7 @@ class Pool:
         self.cluster, self.folder, self.scratch = cluster, cluster.dir / "users/spot", cluster.new_folder()
         self.config = tomllib.loads((cluster.dir / "cluster.toml").read_text())
         self.host = self.config["nodes"][0].rpartition(":")[0]  # No other cluster uses it.
-        self.ports = iter(range(15000, 15100))
+        self.ports = iter(range(FIRST_PORT, FIRST_PORT + 100))
 
     def start(self, slots=1):
         flags = ("--address", self.host, "--port", next(self.ports), "--data-dir", self.scratch, "--slots", slots, "--memory", "256M")
@@ -105,3 +108,12 @@ def test_a_pool_is_bounded_and_its_key_opens_nothing_else(start_cluster):
     renewed = Pool(cluster, size=1)
     renewed.start()
     wait_until(lambda: [node["id"] for node in renewed.listed() or []] == ["n1000001"], "a new credential has new ids")
+
+
+@pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
+@pytest.mark.xfail(reason="H682: no standing node dials back", strict=True, raises=AssertionError)
+def test_one_that_nobody_can_dial_says_so(tmp_path):
+    with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
+        cluster.up(3, *FLAGS).close_port_number(FIRST_PORT)
+        node = Pool(cluster).start()
+        wait_until(lambda: re.search(rf"warning.*:{FIRST_PORT}", node.text_so_far("stderr")), "it says so", timeout_s=15)

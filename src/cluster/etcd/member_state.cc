@@ -97,8 +97,9 @@ void MemberState::OnStep(bool voting, Deadline now) {
 }
 
 std::optional<std::size_t> MemberState::FindAbsentSeat(Deadline now) const {
-  // One that has never voted with its log knows nothing of that. It reports none, and leaves it to the others.
-  const bool may_spare = heard_.size() >= kSeatsToSpareOne && (charter_.can_spare_one || charter_.revision == 0);
+  // One with no log leaves it to the others. A learner cannot: it may have been promoted, and counted in a commit.
+  const bool is_empty = charter_.phase == Charter::Phase::kEmpty;
+  const bool may_spare = heard_.size() >= kSeatsToSpareOne && (charter_.can_spare_one || is_empty);
   if (!may_spare || now < last_quorum_ + kWaitForLast) return std::nullopt;
   std::vector<std::size_t> silent;
   for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
@@ -144,8 +145,12 @@ std::uint64_t MemberState::HighestFence() const {
   return fence;
 }
 
-// A founder needs no clearance, so the others must reckon with its vote.
-LogReport MemberState::BeginReport(Deadline now) const {
+LogReport MemberState::BeginReport(Deadline now) {
+  // Others may have been cleared by our report that did without a member. Their reports from before must not clear us.
+  if (!absent_ && !report_.cleared && std::ranges::count(report_.lives, Life::kUnknown) > 0) {
+    OnNewLife(Life{std::hash<Hash>()(HashValues("next life", life_)) | 1});
+  }
+  // A founder needs no clearance, so the others must reckon with its vote.
   return {.lives = Lives(),
           .cleared = report_.cleared || council(now).NextStep() == Council::Step::kFound,
           .has_voted = report_.has_voted,

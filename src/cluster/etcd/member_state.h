@@ -55,8 +55,8 @@ class MemberState {
   [[nodiscard]] bool is_doing_without_one() const { return absent_.has_value(); }
   // The highest fence that any member has raised in this round. 0 if none has.
   [[nodiscard]] std::uint64_t HighestFence() const;
-  // The log is read between these two. `is_failing`: our etcd keeps ending.
-  [[nodiscard]] LogReport BeginReport(Deadline now) const;
+  // The log is read between these two. The first may begin a new life. `is_failing`: our etcd keeps ending.
+  [[nodiscard]] LogReport BeginReport(Deadline now);
   void EndReport(LogReport report, bool is_failing, Deadline now);
   // Whether some log may be cleared by reports alone, though the members whose disks may be old are a quorum.
   [[nodiscard]] bool MayReportsRevivePast(Deadline now) const;
