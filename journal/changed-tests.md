@@ -856,6 +856,14 @@ The reader wrote none of [that design](one-absent-host.md), and compared the tes
 | `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes | As strict. It still compares every seat's rack, no rack has over three of seven, and both old answers are kept for eleven nodes |
 | `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves five nodes of 48, where it left four | **It was weaker, and has been mended.** Its demands were the same. But with five nodes, the last is a holder beyond the 32 best ranked for 4.8% of runs, where it was for 13%. So 24 jobs met the case of [NNG4](bugs/NNG4-holders-far-down-the-ranking.md) 69% of the time, and not 96%. The reader raised them to 72, which gives 97%. These figures are by counting, for ranks that are independent and even |
 
+The same reader went through the design and its code.
+
+| Question | Verdict |
+|---|---|
+| Can the record that is added to etcd's log corrupt a member? | We found no way. A lone etcd 3.4 was killed amid writes 25 times, across snapshots and four files of its log, and had its term raised once or twice each time. It always started, in a later term, with every acknowledged value. No real power was cut |
+| Can doing without a member give two answers? | It could in two narrow cases, each with two old disks: [L680](bugs/L680-two-rounds-clear-four-laggards.md) and [L681](bugs/L681-a-promoted-learner-hides-its-log.md). Both are fixed. In 16 simulated power cuts of twelve real nodes, with up to three laggards, two old or empty disks and a member dead or paused, none of 78 acknowledged runs was denied or changed |
+| Are three whole copies of an input log enough? | Yes, since every safe append is on all four. With an emptied replica and an absent one, a job waits, and names the absent node |
+
 ## Release 0.7.0: histories are asked for
 
 | Change | Why |
