@@ -188,6 +188,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W441](W441-blame-of-files-of-one-name.md) | `blame` did not tell apart files of one name | fixed |
 | [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
 | [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed |
+| [W710](W710-errors-in-a-steps-logs-pass.md) | An error of Icarus, GHDL or cocotb in a log that a step wrote passes | fixed |
+| [W711](W711-outputs-hide-a-tests-own-stdout-log.md) | `outputs` hides the errors in a test's own stdout.log | fixed |
+| [W712](W712-arguments-join-a-here-document.md) | A script that ends with a here-document loses its arguments | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |

@@ -77,6 +77,12 @@ def test_outputs_choose_files_but_never_hide_what_is_judged(tine, folder):
     assert sorted(os.listdir(folder)) == ["golden", "tests.toml"]
 
 
+def test_outputs_never_hide_text_that_was_sent_to_the_name_of_its_log(tine, folder):
+    tests = {log: {"command": f"echo 'ERROR: tb.v:2: bad' >{log}.log"} for log in ("stdout", "stderr")}
+    ran = run_list(tine, folder, tests, outputs=["*.xml"])
+    assert verdicts(tine, ran.result["run"]) == {"stdout": "failed", "stderr": "failed"}, ran
+
+
 def test_a_log_of_an_earlier_native_run_is_no_evidence(tine, folder):
     (folder / "sim.log").write_text("TEST PASSED\n")
     ran = run_list(tine, folder, {"t": {}}, command="true", logs=["sim.log"], **{"pass": "TEST PASSED"})
@@ -239,6 +245,8 @@ def test_a_failure_names_what_the_images_lack(tine, folder):
     ({"image": "missing.img"}, "missing.img: No such file"), ({"image": "tests.toml"}, "tests.toml is not an image"),
     ({"image": "cut.img"}, "cut.img "), ({"image": ["."] * 40}, "at most 31"),
     ({"command": "true # why", "args": ["+seed=1"]}, "comment"),
+    ({"command": "cat <<END\ncont\nEND\n", "args": ["+seed={seed}"]}, "here-document"),
+    ({"command": "cat <<- 'END'\n\tcont\n\tEND", "args": ["+seed={seed}"]}, "here-document"),
 ])
 def test_a_bad_key_or_image_is_refused_before_anything_runs(keys, words, tine, folder):
     (folder / "cut.img").write_bytes(shell_image().read_bytes()[:65536])

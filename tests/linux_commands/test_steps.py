@@ -76,6 +76,22 @@ def test_a_step_that_fails_fails_only_its_own_test_by_name(tine, run_steps, tmp_
         assert refused.code == 2 and "never ran, since its before failed" in refused.stderr, refused
 
 
+def test_the_logs_that_a_step_writes_are_judged_as_a_commands_are(tine, compile_program, tmp_path):
+    folder = tmp_path / "bench[1]"
+    folder.mkdir()
+    error = "ERROR: ref.v:2: bad"
+    write = f"mkdir -p logs; printf '\\n{error}\\n' >"
+    tests = {"before": {"before": write + "logs/a", "after": "echo >logs/a"}, "after": {"after": write + "logs/a"},
+             "text": {"after": write + "stderr.log; echo >logs/a"}, "unnamed": {"before": write + "other", "after": "echo >logs/a"},
+             "excused": {"after": write + "logs/a", "excuse": "bad"},
+             "chosen": {"before": "true", "args": ["write=stdout.log,UVM_ERROR @ 5: bad"], "logs": [], "outputs": ["*.xml"]}}
+    ran = tine.run("--tests", write_list(folder, tests, image=str(shell_image()), logs=["logs"]), compile_program(SUBJECT))
+    assert reasons(tine, ran) == {
+        "before": f"before failed: {error}\nat logs/a:2", "after": f"after failed: {error}\nat logs/a:2",
+        "text": f"after failed: {error}\nat stderr.log:2", "unnamed": None, "excused": None,
+        "chosen": "UVM_ERROR @ 5: bad\nat stdout.log.own:1"}, ran
+
+
 def test_only_the_bench_and_after_can_give_the_line_that_passes(tine, run_steps, folder):
     (folder / "golden").write_text("7\n")
     tests = {"before": {"before": "echo PASSED"}, "bench": {"args": ["say=PASSED"]}, "after": {"after": "echo PASSED"},

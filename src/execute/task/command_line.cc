@@ -46,11 +46,23 @@ bool LacksItsSeed(const TestPart& test) {
          std::ranges::none_of(test.setup().command->words, has_seed);
 }
 
+std::vector<std::string> LogGlobsOf(const TestPart& test, std::string_view prefix) {
+  std::vector<std::string> logs = test.FillInSeed(test.setup().logs);
+  logs.insert(logs.end(), {kStdoutLog, kStderrLog});
+  const std::string start = GlobOfJust(prefix);
+  std::vector<std::string> globs;
+  for (const std::string& log : logs) {
+    globs.push_back(start + log);
+    if (const std::string just = GlobOfJust(log); just != log) globs.push_back(start + just);
+  }
+  return globs;
+}
+
 std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test, const CommandSetup& command) {
   const TestSetup& setup = test.setup();
   if (!command.outputs) return std::nullopt;
   std::vector<std::string> globs = test.FillInSeed(*command.outputs);
-  for (const std::string& log : test.FillInSeed(setup.logs)) globs.insert(globs.end(), {log, GlobOfJust(log)});
+  std::ranges::move(LogGlobsOf(test, /*prefix=*/""), std::back_inserter(globs));
   for (const std::string& name : setup.expect | std::views::keys) globs.push_back(GlobOfJust(name));
   return globs;
 }

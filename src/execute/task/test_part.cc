@@ -200,6 +200,7 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, const std::opt
   const bool needs_evidence = rules_version() >= kRulesOfEvidence;
   // Before the text is among the files, where *.log would match it.
   if (needs_evidence) TRY(logs.Find(files_));
+  if (!step_.empty()) logs.unwritten.clear();  // Another part may write them.
   std::vector<std::string> notes;
   for (const auto& [log, kept_as] : TRY(text_.MakeOutputs())) {
     notes.push_back(fmt::format("a test's text is its {0}, so the {0} that it made is kept as {1}", log, kept_as));

@@ -41,6 +41,13 @@ Result<std::uint64_t> CountLines(const OutputFile& text, BlobSource& blobs) {
   return count + (is_ended ? 0 : 1);
 }
 
+// A reason that ends with a place in a log names it as the test's outputs do.
+std::string WithPlaceBelow(const std::string& folder, std::string reason) {
+  constexpr std::string_view kAt = "\nat ";
+  const std::size_t place = reason.rfind(fmt::format("{}{}", kAt, folder));
+  return place == std::string::npos ? reason : reason.erase(place + kAt.size(), folder.size());
+}
+
 StepFailure FailureOf(std::string_view step, std::string_view reason) {
   return {.reason = fmt::format("{} failed: {}", step, reason)};
 }
@@ -92,7 +99,8 @@ Result<std::optional<StepRecord>> TestSteps::RestoreKept() {
 
 Result<StepRecord> TestSteps::Run(CommandStep step, const CommandSetup& command) {
   step.setup = WithoutEvidence(test_.setup());
-  step.setup.logs.clear();
+  const std::string folder = folder_.PathOf("").substr(1);  // A step names its files from the root.
+  step.setup.logs = LogGlobsOf(test_, folder);
   step.setup.command = command;
   step.setup.command->outputs.reset();
   step.lines_before = lines_;
@@ -112,7 +120,8 @@ Result<StepRecord> TestSteps::Run(CommandStep step, const CommandSetup& command)
     warning.text = fmt::format("{}: {}", step.name, warning.text).substr(0, Warning::kMostBytes);
   }
   if (result.outcome != Outcome::kOk) {
-    record.failure = {FailureOf(step.name, result.reason).reason, result.exit_code, result.test->timed_out};
+    const std::string reason = WithPlaceBelow(folder, result.reason);
+    record.failure = {FailureOf(step.name, reason).reason, result.exit_code, result.test->timed_out};
   }
   if (record.files.size() <= kMostFilesOfStep) return record;
   record.files.clear();

@@ -78,10 +78,26 @@ Result<> RefuseKeysOfBenches(const ListFile& file, const Section& section, const
                                 Quoted(test.name)));
 }
 
-bool MayEndInComment(std::string_view script) {
+std::string_view LastLineOf(std::string_view script) {
   script = script.substr(0, script.find_last_not_of(" \t\n") + 1);
-  const std::string_view line = script.substr(script.rfind('\n') + 1);
+  return script.substr(script.rfind('\n') + 1);
+}
+
+bool MayEndInComment(std::string_view script) {
+  const std::string_view line = LastLineOf(script);
   return line.starts_with('#') || line.contains(" #") || line.contains("\t#") || line.contains(";#");
+}
+
+// Whether its last line is a word that follows a <<.
+bool MayEndHereDocument(std::string_view script) {
+  const auto skip = [](std::string_view text, std::string_view letters) {
+    return text.substr(std::min(text.find_first_not_of(letters), text.size()));
+  };
+  const std::string_view word = skip(LastLineOf(script), "\t");
+  for (std::size_t at = script.find("<<"); at != std::string_view::npos; at = script.find("<<", at + 1)) {
+    if (skip(script.substr(at), "<- \t'\"\\").starts_with(word)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -114,7 +130,14 @@ Result<> CheckFitsCommandLine(const ListFile& file, bool has_program, bool has_a
   }
   for (const Section& test : file.tests) {
     const bool gets_any = has_arguments || !file.TopOf(test).setup.arguments.empty() || !test.setup.arguments.empty();
-    if (!test.command.is_script || !gets_any || !MayEndInComment(test.command.words.front())) continue;
+    if (!test.command.is_script || !gets_any) continue;
+    if (MayEndHereDocument(test.command.words.front())) {
+      return file.Complain(
+          test.line,
+          "this test's arguments would follow the last line of its 'command', which ends a "
+          R"(here-document; write that command as a function, with "$@" where they belong, and call it last)");
+    }
+    if (!MayEndInComment(test.command.words.front())) continue;
     return file.Complain(test.line,
                          "this test's arguments would follow a # in the last line of its 'command', and a comment "
                          "would hide them; move the # to an earlier line");
