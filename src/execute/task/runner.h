@@ -17,6 +17,8 @@ class Inspector;
 struct Resumption;
 class SharedImages;
 std::shared_ptr<SharedImages> MakeSharedImages();
+class InlineResults;
+std::shared_ptr<InlineResults> MakeInlineResults();
 
 // What a node has set up for a run. It must outlive the run's Runners.
 struct RunContext {
@@ -30,6 +32,7 @@ struct RunContext {
   std::shared_ptr<SharedTestList> test_list = std::make_shared<SharedTestList>();
   CheckpointKeeper* checkpoint_keeper = nullptr;  // In place of the host's.
   std::shared_ptr<SharedImages> images = MakeSharedImages();
+  std::shared_ptr<InlineResults> inline_results = MakeInlineResults();
   // In a replay: an output of that test's that the run still has, by its name in the record.
   std::function<std::optional<FileRef>(const TaskId&, const std::string&)> saved_output = nullptr;
 };

@@ -1,5 +1,7 @@
 #include "execute/task/verdict.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 
 #include "abi/tests.h"
@@ -14,6 +16,8 @@ namespace {
 
 constexpr std::size_t kMostBytesOfLastLine = 300;
 constexpr std::size_t kMostBytesAroundDifference = 60;
+// The runtime ends a reason with this and a number, if that is above 1.
+constexpr const char* kCountOfErrors = "\nerrors that Verilator counted: ";
 
 // Up to `size` bytes of a file that is read a chunk at a time.
 Result<std::string> ReadPart(const auto& chunk_at, std::uint64_t file_size, std::uint64_t offset, std::size_t size) {
@@ -76,7 +80,9 @@ Result<std::string> ExplainFailure(const std::string& failure, const LineSearch:
   if (!failure.starts_with("exit with status") && !failure.starts_with("abort")) return failure;
   for (const char* log : {kStderrLog, kStdoutLog}) {
     const std::string words = TRY(LastLineOf(log, rules_version, files));
-    if (!words.empty()) return fmt::format("{}, after: {}", failure, words);
+    if (words.empty()) continue;
+    const std::size_t count_at = std::min(failure.find(kCountOfErrors), failure.size());
+    return std::string(failure).insert(count_at, ", after: " + words);
   }
   return failure;
 }
@@ -150,8 +156,14 @@ Result<bool> HasEndedAtExcusedLine(const std::string& failure, const LineSearch:
 // Whether the task failed only because its simulator took excused lines for errors.
 Result<bool> IsExcused(const TestSetup& setup, const std::string& failure, const LineSearch::Findings& found,
                        OutFiles& files) {
-  if (!found.has_excused || found.simulator_error || setup.command) return false;
-  return failure == abi::kCountedErrorReason || TRY(HasEndedAtExcusedLine(failure, found, files));
+  if (found.simulator_error || setup.command) return false;
+  // Below +verilator+error+limit, a $stop prints no error, so only the count shows it.
+  static const RE2 kCounted(fmt::format(R"((.*){}(\d+))", kCountOfErrors));
+  std::string ending = failure;
+  std::uint64_t count = 1;
+  RE2::FullMatch(failure, kCounted, &ending, &count);
+  if (count > found.excused_of_verilator) return false;
+  return ending == abi::kCountedErrorReason || TRY(HasEndedAtExcusedLine(ending, found, files));
 }
 
 std::optional<std::string> DescribeBadLine(const LineSearch::Findings& found) {
@@ -164,7 +176,7 @@ Result<std::optional<std::string>> FindFirstFailure(const TestSetup& setup, cons
                                                     const std::optional<std::string>& failure,
                                                     const LineSearch::Findings& found, std::uint64_t rules_version,
                                                     OutFiles& files, BlobSource& inputs) {
-  const bool is_told_by_line = found.simulator_error && failure == abi::kCountedErrorReason;
+  const bool is_told_by_line = found.simulator_error && failure && failure->starts_with(abi::kCountedErrorReason);
   if (failure && !is_told_by_line && !TRY(IsExcused(setup, *failure, found, files))) {
     return TRY(ExplainFailure(*failure, found, rules_version, files));
   }
