@@ -190,6 +190,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W441](W441-blame-of-files-of-one-name.md) | `blame` did not tell apart files of one name | fixed |
 | [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
 | [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed |
+| [W661](W661-an-excuse-hides-a-stop.md) | An excused line made a test pass whatever else Verilator had counted | fixed |
+| [W710](W710-errors-in-a-steps-logs-pass.md) | An error of Icarus, GHDL or cocotb in a log that a step wrote passes | fixed |
+| [W711](W711-outputs-hide-a-tests-own-stdout-log.md) | `outputs` hides the errors in a test's own stdout.log | fixed |
+| [W712](W712-arguments-join-a-here-document.md) | A script that ends with a here-document loses its arguments | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -290,7 +294,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H221](H221-jobs-never-end-after-two-restores.md) | Jobs never end after a partial cut, changes of the cluster and two restores of etcd | open |
 | [H370](H370-overload-outlasts-its-cause.md) | A short overload outlasted its cause | fixed |
 | [H371](H371-dead-members-of-etcd-stay.md) | Dead members of etcd were never replaced | fixed |
-| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | open |
+| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | fixed |
 | [H431](H431-a-closed-fst-crashed-its-child.md) | A child crashed at a flush of an inherited FST that it had closed | fixed |
 | [H462](H462-an-answer-has-no-room-beside-its-saved-tasks.md) | A local run's answer has no room beside its saved tasks | open |
 | [H470](H470-a-replacement-spreads-one-members-wrong-file.md) | Replacing a member spread one node's wrong cluster.toml | fixed |
@@ -298,9 +302,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H472](H472-drain-takes-a-hung-members-ports.md) | Drain gave away the ports of a hung member that had been replaced | fixed |
 | [H473](H473-up-believes-nodes-with-old-seats.md) | `cluster up` called for `recover` on the word of nodes with old seats | fixed |
 | [H480](H480-an-audits-first-page-swelled-a-node.md) | The first page of an audit swelled a node | fixed |
+| [H500](H500-commands-that-fit-in-turn-abort-their-run.md) | Commands that fit only in turn abort their run | fixed |
+| [H501](H501-undelivered-long-files-fill-the-disk.md) | A command's undelivered long files fill its node's disk | fixed |
 | [H540](H540-a-chunk-without-signals-crashes-the-compiler.md) | Logic that used no signal crashed the compiler under `-ftine-skip` | fixed |
 | [H620](H620-a-leaking-test-aborts-its-list.md) | A test that leaks or dumps without end aborts its list | fixed |
+| [H666](H666-why-waits-for-old-inputs.md) | `why` waited for ever for a trial of old inputs | fixed |
 | [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | open |
+| [H700](H700-a-rerun-that-hangs-is-never-stopped.md) | A rerun that hangs is neither timed out nor aborted | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -348,6 +356,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B390](B390-a-sound-seed-is-refused-after-a-branch.md) | A sound seed is refused after a shared boot | open |
 | [B440](B440-cached-objects-of-an-earlier-driver.md) | The tests' cache of objects outlived a change to `tine-c++`'s flags | fixed |
 | [B450](B450-a-run-that-fits-passes-its-quota.md) | A run that fits its user's quota was aborted for passing it | fixed |
+| [B662](B662-the-first-error-is-missed.md) | `--end` went to a test's end, and not to its error | fixed |
+| [B663](B663-why-gives-up-on-a-night.md) | `why --night` found no cause, although another test with the error had one | fixed |
+| [B664](B664-why-ignores-a-failed-boot.md) | `why` could not be asked about a shared boot that failed | fixed |
+| [B665](B665-a-failed-boot-quotes-an-excused-line.md) | The reason for a failed shared boot quotes a line that the list excuses | open |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

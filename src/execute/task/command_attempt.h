@@ -4,6 +4,7 @@
 #include "execute/task/command_checkpoints.h"
 #include "execute/task/command_files.h"
 #include "execute/task/files_image.h"
+#include "execute/task/shared_images.h"
 #include "execute/task/test_part.h"
 
 namespace tine {
@@ -56,7 +57,7 @@ class CommandAttempt final : private CommandHost {
   OutFiles files_;
   Transcriber transcriber_{blobs_, host_};
   TestPart test_{context_, id_, files_, transcriber_};
-  CommandFiles long_files_{files_, step_ == nullptr ? context_.cache.spool() : nullptr};
+  CommandFiles long_files_{files_, blobs_, host_};
   CommandCheckpoints* checkpoints_ = nullptr;
 
   std::shared_ptr<const Bytes> kernel_;
@@ -69,7 +70,7 @@ class CommandAttempt final : private CommandHost {
   CommandUsage usage_;
   std::chrono::nanoseconds earlier_time_{};
   std::uint64_t loaded_bytes_ = 0;
-  ledger::Charge memory_{ledger::CurrentTag()};
+  SharedImages::RunningCharge memory_{*context_.images};
 };
 
 }  // namespace tine
