@@ -198,3 +198,4 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A failed test's page](test-page.md)
 - [Naming a failure's cause by trials](why.md)
 - [What a task that forks costs](trees.md)
+- [Inline forks that nobody can tell from real ones](inline-forks.md)

@@ -284,14 +284,17 @@ Result<> Pager::FaultToRead(BlockIndex block) {
     is_changing ? writable.MakeHot() : writable.Used();
     return {};
   }
+  return MapRunToRead(block, *source);
+}
 
+Result<> Pager::MapRunToRead(BlockIndex block, const Leaf& source) {
   const std::uint32_t run = RunBelow(block);
   // A group that is mapped all at once can be one huge page.
   const BlockIndex end =
       std::min(block + std::min(run, readable_.MakeRoom()), ReadableBlocks::GroupOf(block) + kGroupBlocks);
   const Kind kind = map_.KindOf(block, depth_);
   if (!shown_ && kind == Kind::kWorkspace) groups_read_since_seal_.insert(ReadableBlocks::GroupOf(block));
-  TRY(MapToRead(block, *source));
+  TRY(MapToRead(block, source));
   TRY(MapAround(block, kind));
   for (BlockIndex next = block + 1; next < end && map_.KindOf(next, depth_) == kind; ++next) {
     const std::optional<Leaf> leaf = IsMapped(next) ? std::nullopt : TRY(SourceOf(next));
@@ -470,7 +473,8 @@ void Pager::Discard(Range range) {
   private_.Zero(range);
   for (const BlockIndex block : KeysIn(writable_.entries(), range)) writable_.Drop(block);
   evicted_marks_.Forget(range);
-  evicted_.erase(evicted_.lower_bound(range.first_block()), evicted_.lower_bound(range.end_block()));
+  auto next = evicted_.lower_bound(range.first_block());
+  while (next != evicted_.end() && next->first < range.end_block()) ForgetEvicted((next++)->first);
 }
 
 Result<> Pager::Finish(WriteSet* writes) {
