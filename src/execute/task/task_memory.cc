@@ -185,7 +185,15 @@ Result<> TaskMemory::Finish(const RangeSet& dropped, TaskResult& result, const s
     if (const Ref* ref = edit.bytes.ref()) own_blobs_.erase(ref->hash);
   }
   host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
+  own_blobs_.clear();
   return {};
+}
+
+void TaskMemory::Abandon() {
+  for (const OwnWrite& write : pager_.TakeEvicted()) {
+    if (const Ref* ref = write.edit.bytes.ref()) own_blobs_.insert(ref->hash);
+  }
+  if (!own_blobs_.empty()) host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
 }
 
 void TaskMemory::SaveRest(CheckpointWriter& writer) {

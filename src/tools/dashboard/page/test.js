@@ -26,7 +26,8 @@ function heading(test) {
 function outcome(test) {
   const end = test.verdict === 'unfinished' ? '' : ' --end'; // It may have none.
   const forms = [['debug', end], ['replay', ''], ['logs', '']].filter(([verb]) => test.verbs.includes(verb));
-  if (test.seed !== null) forms.unshift(['rerun', '']); // Only a listed test has one.
+  const hasEnded = !['running', 'waiting', 'unfinished'].includes(test.verdict); // Or its rerun might never end.
+  if (test.seed !== null && hasEnded) forms.unshift(['rerun', '']); // Only a listed test has a seed.
   return h(
     `section.card.toned.${test.verdict}`,
     {id: 'outcome'},
