@@ -57,6 +57,6 @@ Our wrong guess was that a task is long if none has *ended* for 6 ms. The first 
 
 - Hand-overs are a third of an empty task's cost, and looking at pages an eighth. Only a log inside the sandbox would remove the first.
 - A task that allocates also calls to open its heap, and to report frees, and its parent does likewise. Those could travel with the next call. Opening a whole slice at once would spare more, but wild accesses there would no longer fail.
-- Forks with reducers, or of over 256 children, are never inline; nor is a task that draws random numbers or reads an input's address. Nor are the children of a test that has outlasted its timeout's first slice, or whose timeout is under a second.
+- Forks with reducers, or of over 256 children, are never inline; nor is a task that draws random numbers or reads an input's address. Under a `timeout`, nor are the children of a task that has outlasted its first slice, which [a test's first join ends](bugs/H770-a-loop-of-joins-outlasts-its-timeout.md); nor any, if it is under a second.
 - `quick_joins`, the held lanes, `RunIfAwaited` and the pager's cases for an only child were to be deleted. They stay: promoted tasks use the first three to stay on the node that has their results, and the last decides the digests of earlier rules.
 - `stats.attempts` counts each inline task once, and may miss a retry in a tree.

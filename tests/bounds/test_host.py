@@ -123,7 +123,8 @@ def test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted(limit, co
     program = compile_program("""
     #include <tine/tine.h>
     #include <cstdlib>
-    long Deep(int depth) { return depth == 0 ? 0 : 1 + tine::fork([=] { return Deep(depth - 1); }).join(); }
+    // Inline tasks need no thread, but a logged call promotes them all.
+    long Deep(int depth) { return depth == 0 ? tine::io::random() % 2 : 1 + tine::fork([=] { return Deep(depth - 1); }).join(); }
     int main(int, char** argv) { Deep(atoi(argv[1])); }
     """)
     user = 2_000_000 + 2 * os.getpid() + limit % 2
@@ -131,11 +132,9 @@ def test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted(limit, co
         command = [shutil.copy(TINE, folder), "run", "--slots", "2", "--memory", "1G", shutil.copy(program, folder), "--"]
         os.chown(folder, user, user)
 
-        environment = {"TINE_HOME": f"{folder}/home", "TINE_HEARTBEAT_US": "0"}  # Inline tasks need no thread.
-
         def run(depth):
             return subprocess.run(
-                [*command, str(depth)], user=user, group=user, extra_groups=[], cwd=folder, env=environment,
+                [*command, str(depth)], user=user, group=user, extra_groups=[], cwd=folder, env={"TINE_HOME": f"{folder}/home"},
                 preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (limit, limit)), capture_output=True, text=True, timeout=120)
 
         assert run(10).returncode == 0

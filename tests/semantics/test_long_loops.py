@@ -109,6 +109,41 @@ def test_a_short_child_that_overran_stops_its_test(tine, spinner, compile_progra
     assert tine("replay", run).code == 0
 
 
+OVERRUNS = r"""
+#include <tine/tine.h>
+#include <cstdio>
+void Spin(unsigned long);
+void Overrun() {
+  for (int i = 0; i < 12; ++i) tine::fork([] { std::puts("began"), Spin(1'500'000'000); }).join();
+}
+int main(int, char** argv) {
+  if (argv[1][0] == 't') Overrun();
+  if (argv[1][0] == 's') tine::fork([] { tine::fork([] { Spin(8'000'000'000); }).join(); }).join();
+  if (argv[1][0] != 'f' && argv[1][0] != 'b') return 0;
+  tine::fork([&] {
+    for (volatile int left = argv[1][0] == 'b' ? 20'000 : 0; left > 0;) left = left - 1;
+    Overrun();
+  }).join();
+}
+"""
+
+
+def test_a_loop_of_short_children_that_overrun_is_stopped_early(tine, spinner, compile_program, tmp_path):
+    tests = write_list(tmp_path, {name: [name] for name in ("test", "busy", "fresh")}, timeout=0.15)
+    outcome = tine.run("--tests", tests, compile_program(OVERRUNS, str(tmp_path / "spin.o")))
+    verdicts = by_name(tine, outcome.result["run"])
+    assert all("timeout" in test["reason"] for test in verdicts.values()), verdicts
+    began = {name: outcome.files[f"{name}/stdout.log"].count(b"began") for name in verdicts}
+    assert began == {"test": 1, "busy": 1, "fresh": 8}
+    assert tine("replay", outcome.result["run"]).code == 0
+
+
+def test_a_long_heartbeat_hides_no_overrun(tine, spinner, compile_program, tmp_path):
+    program, tests = compile_program(OVERRUNS, str(tmp_path / "spin.o")), write_list(tmp_path, {"t": ["slow"]}, timeout=1)
+    run = tine.run("--tests", tests, program, env={"TINE_HEARTBEAT_US": "100000000"}).result["run"]
+    assert by_name(tine, run)["t"]["verdict"] == "timeout"
+
+
 def test_a_timeout_adds_nothing_to_the_record_for_each_empty_child(tine, compile_program, tmp_path):
     program = compile_program("#include <tine/tine.h>\nint main() { tine::parallel_for(1000, [](int) {}); }")
 

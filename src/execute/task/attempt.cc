@@ -414,7 +414,7 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
 // Each of these would have the node do something at a fork or a join, or for a child, that InlineForks does not.
 bool Attempt::MayRunInline() const {
   // Nobody times an inline task, so it must be promoted long before it could overrun.
-  if (test_.setup().timeout && *test_.setup().timeout < std::chrono::seconds(1)) return false;
+  if (test_.setup().timeout && *test_.setup().timeout < 10 * Heartbeat::LongestBeat()) return false;
   return task_.fork && !has_tried_inline_ && !children_.has_forked() && rules_version() >= 15 && host_.MayRunInline() &&
          inspector_ == nullptr && id_ == id_.Name() && result_.outcome == Outcome::kOk && !is_outbox_open_ &&
          !timeout_.has_started() && stage_.map.stack_bytes() == stage_.context.job.stack_bytes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 #include <optional>
@@ -19,6 +20,8 @@ class Heartbeat {
 
   // TINE_HEARTBEAT_US, which is for tests. With it, each task tries, and is promoted after just that long; 0 is never.
   static std::optional<Duration> FixedBeat();
+  // The most processor time that may pass before a promotion.
+  static Duration LongestBeat() { return std::max(kLongestWithBacklog, FixedBeat().value_or(Duration())); }
 
   explicit Heartbeat(std::optional<Duration> fixed = FixedBeat()) : fixed_(fixed), due_(fixed.value_or(kPeriod)) {}
 

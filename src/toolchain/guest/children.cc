@@ -26,6 +26,7 @@
 #include "toolchain/guest/stream_indices.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
+#include "toolchain/guest/timeout.h"
 #include "toolchain/guest/will.h"
 
 namespace tine::guest {
@@ -222,6 +223,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
   std::vector<TaskFailed> failures;
   const std::int64_t gained_bytes = MergeUpTo(fork, end, value, failures);
   if (end == fork.count) Retire(fork);
+  CheckTimeoutAtJoin();
   DeliverSignalsThatCameDue();
   // Each child may use all that its parent had left, since none sees what its siblings take.
   if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw HeapCapPassed(std::move(failures));

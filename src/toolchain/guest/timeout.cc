@@ -3,6 +3,7 @@
 #include "tine/tine.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
 #include "toolchain/guest/ticks.h"
 
@@ -12,12 +13,16 @@ namespace {
 // It is never merged, and no stray pointer is likely to lead there.
 static_assert(abi::kTimeoutCounter == kFaultStack.begin);
 
+// To end a first slice is to log, which the inner tasks of a tree are spared.
+constexpr std::uint64_t kMostJoinsOfFirstSlice = 8;
+
 // Each end is what WorkLeft() will be then.
 struct Slices {
   bool are_counted = false;
   std::uint64_t end = 0;
   std::uint64_t timers_end = 0;
   std::uint64_t overdue = 0;  // How many have begun since the last that it may have. See stream_calls.h.
+  std::uint64_t joins = 0;    // In the first.
 };
 constinit Slices slices;
 
@@ -49,7 +54,7 @@ void EndSlice(bool has_grace) {
 void RestartTimeout() {
   if (ThisTest().has_timeout == 0) return ForgetTimeout();
   slices.are_counted = true;
-  slices.overdue = 0;
+  slices.overdue = slices.joins = 0;
   if (Counter().slices != 0) Counter().slices = 0;
   BeginSlice();
   CutTimeoutSlice();
@@ -80,6 +85,14 @@ void CheckTimeoutNow() {
 
 void CheckChildsTimeout() {
   if (slices.are_counted && (Counter().slices != 0 || WorkLeft() < slices.end)) CheckTimeoutNow();
+}
+
+void CheckTimeoutAtJoin() {
+  if (!slices.are_counted) return;
+  if (Counter().slices == 0 && !task.is_root() && ++slices.joins < kMostJoinsOfFirstSlice) return;
+  UncutTimeoutSlice();
+  EndSlice(/*has_grace=*/IsInStreamCall());
+  CutTimeoutSlice();
 }
 
 void EndIfTimedOut() {

@@ -20,6 +20,8 @@ void CheckTimeout();
 void CheckTimeoutNow();
 // As a child ends. One that is still in its first slice logs nothing: if it has overrun, its node stops an ancestor.
 void CheckChildsTimeout();
+// After a join, which is only a few ticks but may bring such a child.
+void CheckTimeoutAtJoin();
 // If that was put off. See stream_calls.h.
 void EndIfTimedOut();
 
