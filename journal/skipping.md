@@ -93,13 +93,14 @@ The host's load or the test is suspected, and that was not traced. The other is 
 No large chunk is held awake by a call. 60% of the work runs, where the inputs of 32% change, and the difference is the guessed grouping.
 
 **OpenTitan's gap was one fault, and is now mostly overhead.** Nine calls of `VL_ZERO_RESET_W` [kept large loops awake](bugs/B750-wide-functions-never-sleep.md), and exposed their variables. Large scratch arrays, the first suspect, were not the cause.
-Now a tenth of the work runs, as the prototype's 0.11 suggests, but over half of the time goes into deciding so. Verilator's functions take about 10 ns for each chunk reached. The one for the clock's edge is 229 KB of code, so misses of the instruction cache are suspected.
+Now a tenth of the work runs, as the prototype's 0.11 suggests, but over half of the time goes into deciding so. Verilator's functions take about 10 ns for each chunk reached. The one for the clock's edge is 229 KB of code, so misses of the instruction cache are suspected, though a denser layout gained nothing.
 
 | Change | Time, over that before it |
 |---|---|
 | `VL_ZERO_RESET_W` becomes a fill | OpenTitan 0.73: 62.8 s against 86.1 s for the whole test, once. Only the six files that call it were rebuilt |
 | A chunk's shared locals are known to be readable | VeeR 1.00, twice |
 | That, and [the module too](bugs/B751-newer-models-are-not-known-to-be-readable.md) | VeeR 0.96 to 0.98, three times. Its ordinary build 0.98, twice |
+| Not kept: a flag is expected to be clear, so that the path past sleeping chunks is dense | OpenTitan 1.02, three times, for 60,000 cycles. Only the file with the clock's edge was rebuilt |
 
 Each pair ran at once on one core, and gave the same text. VeeR ran 200,000 cycles. Before these, OpenTitan took 0.55 of the default build, in runs that were apart and had no debug information. So it now takes about 0.40.
 
