@@ -893,3 +893,4 @@ W124's limit still has no test. No frozen release has a Verilated model, and a f
 |---|---|
 | `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
 | `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |
+| `test_random_steps_have_the_verdicts_text_and_files_of_linux` demands that a link to an old file is not delivered, and demanded that it was | That was [W714](bugs/W714-a-steps-link-to-an-old-file-is-evidence.md); a command delivers none |

@@ -29,6 +29,13 @@ signature, from the list's folder, for `after` to compare: a false pass.
 
 `before` hands on what it wrote anywhere, and not only below the list's folder. With only that folder, `make -C ../firmware` would have left `after` a stale program from the image.
 
+## Ages and links
+
+Files first had one age, and links to files were copies. Both gave wrong passes (W713 to W715). Each part now passes on the order in which it wrote, and `after` finds the files a second apart. True times
+would have made the saved record of `before` depend on its clock, and the bench has none that compares with a step's. Comparing contents would have missed a stamp that the bench writes again unchanged.
+
+A link stays a link wherever the bench can follow it. Otherwise the bench is lent a copy, which is taken back at its end. Writing a changed copy back was rejected: until then, the bench could read stale bytes by another name.
+
 ## Not running `before` again
 
 | Option | Result |

@@ -12,11 +12,16 @@ struct PassedName {
     kGone = '-',  // Each name in a folder that has gone has a change of its own. Another change may use the name again.
     kFolder = 'd',
     kLink = 'l',
+    kLeadsTo = '>',   // The path is a link, and the target is the own path of the file that it led to as a step ended.
+    kHardLink = 'h',  // The file has another name too. The target is the one that it had first.
+    kDated = 't',     // A file's time: kNext, kSame or nanoseconds since 1970. It replaces any earlier one.
   };
+  // Later than the images and than each kDated before it; and as late as the last such.
+  static constexpr std::string_view kNext = "+", kSame = "=";
 
   Kind kind{};
   std::string_view path;    // Absolute.
-  std::string_view target;  // Of a link.
+  std::string_view target;  // Empty for kGone and kFolder.
 
   void AppendTo(auto& text) const {
     text.push_back(static_cast<char>(kind));
@@ -31,14 +36,19 @@ struct PassedName {
     if (middle == 0 || end == std::string_view::npos) return std::nullopt;
     const PassedName change = {static_cast<Kind>(text[0]), text.substr(1, middle - 1),
                                text.substr(middle + 1, end - middle - 1)};
-    const bool is_known = change.kind == Kind::kGone || change.kind == Kind::kFolder || change.kind == Kind::kLink;
-    if (!is_known || !change.path.starts_with('/') || change.target.empty() == (change.kind == Kind::kLink)) {
+    const bool has_target = change.kind == Kind::kLink || change.kind == Kind::kLeadsTo ||
+                            change.kind == Kind::kHardLink || change.kind == Kind::kDated;
+    const bool is_known = change.kind == Kind::kGone || change.kind == Kind::kFolder || has_target;
+    if (!is_known || !change.path.starts_with('/') || change.target.empty() == has_target) {
       return std::nullopt;
     }
     text.remove_prefix(end + 1);
     return change;
   }
 };
+
+// The copy for a step's link is an output below this folder if the step did not write the file. So it is no evidence.
+inline constexpr std::string_view kCopiesOfOldFiles = "/proc";
 
 // A scratch file that only a bench with steps has: changes below /out. It starts with those of `before`. If the bench
 // passes, it leaves all that then hold.

@@ -101,6 +101,8 @@ def test_random_steps_have_the_verdicts_text_and_files_of_linux(seed, tine, tmp_
         left = files_in(tmp_path / name / "bench") | text
         delivered = {path.removeprefix(f"{name}/"): contents for path, contents in ran.files.items() if path.startswith(f"{name}/")}
         changed = {path for path, contents in left.items() if (GIVEN | OLD).get(path, "?").encode() != contents}
+        assert "to_file" not in delivered, case  # It leads to a file that no part wrote.
+        changed.discard("to_file")
         changed.discard("to_folder")  # A link that only later leads to a file need not be delivered.
         assert delivered == {path: left.get(path) for path in changed | set(delivered)}, case
     assert {None, "bench"} < failed_parts

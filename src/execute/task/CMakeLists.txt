@@ -28,7 +28,7 @@ target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
 
 # Tests that are commands.
 target_sources(tine_task PRIVATE command_attempt.cc command_checkpoints.cc command_files.cc command_line.cc command_runner.cc files_image.cc other_simulators.cc shared_images.cc)
-target_sources(tine_task PRIVATE passed_files.cc step_record.cc test_steps.cc)
+target_sources(tine_task PRIVATE passed_files.cc passed_links.cc step_record.cc test_steps.cc)
 target_link_libraries(tine_task PRIVATE tine_command)
 
 tine_library(scripted_task SOURCES testing/scripted_task.cc LINKS tine_task)

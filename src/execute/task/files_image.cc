@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 
 #include "abi/image.h"
@@ -37,29 +38,53 @@ void MarkGone(const std::filesystem::path& path, ImageNode& root) {
   *node = {.mode = abi::kImageModeOfGone, .entries = std::move(node->entries)};
 }
 
+// The times of the files that earlier parts wrote. One with no date is newer than all that have.
+class Dates {
+ public:
+  explicit Dates(std::uint64_t start_ns) : last_ns_(start_ns) {}
+
+  void Add(const abi::PassedName& name) {
+    if (name.target == abi::PassedName::kNext) last_ns_ += kStepNs;
+    std::uint64_t& time_ns = times_ns_[name.path] = last_ns_;
+    std::from_chars(name.target.data(), name.target.data() + name.target.size(), time_ns);
+  }
+  std::uint64_t Of(std::string_view path) const {
+    const auto found = times_ns_.find(path);
+    return found != times_ns_.end() ? found->second : last_ns_ + kStepNs;
+  }
+
+ private:
+  static constexpr std::uint64_t kStepNs = 1'000'000'000;  // Some tools compare whole seconds.
+
+  std::uint64_t last_ns_;
+  std::map<std::string_view, std::uint64_t> times_ns_;
+};
+
 }  // namespace
 
 Result<FilesImage> FilesImage::Make(std::span<const FileSet* const> sets, const std::string& folder,
                                     std::uint64_t time_ns, const PassedFiles& passed) {
   FilesImage image;
   ImageNode root = {.mode = S_IFDIR | kPermissions};
-  const auto add = [&](const std::filesystem::path& path, const OutputFile& file) {
+  const auto add = [&](const std::filesystem::path& path, const OutputFile& file, std::uint64_t date_ns) {
     MakeWayTo(path, root) = {.mode = S_IFREG | kPermissions,
-                             .time_ns = time_ns,
+                             .time_ns = date_ns,
                              .size = file.contents.size,
                              .contents = image.files_.size()};
     image.files_.push_back(file);
   };
   for (const FileSet* set : sets) {
-    for (const auto& [name, file] : *set) add(std::filesystem::path(folder) / name, {.contents = file});
+    for (const auto& [name, file] : *set) add(std::filesystem::path(folder) / name, {.contents = file}, time_ns);
   }
+  Dates dates(time_ns);
   ForEachPassedName(passed.names, [&](const abi::PassedName& name) {
     if (name.kind == abi::PassedName::Kind::kGone) return MarkGone(name.path, root);
+    if (name.kind == abi::PassedName::Kind::kDated) return dates.Add(name);
     ImageNode& node = MakeWayTo(name.path, root);
     if (name.kind == abi::PassedName::Kind::kFolder) return MakeFolder(node);
     node = {.mode = S_IFLNK | ACCESSPERMS, .time_ns = time_ns, .target = std::string(name.target)};
   });
-  for (const auto& [path, file] : passed.files) add(path, file);
+  for (const auto& [path, file] : passed.files) add(path, file, dates.Of(path));
   image.layout_ = TRY(ImageLayout::Of(root));
   return image;
 }

@@ -10,7 +10,7 @@ namespace tine {
 class FilesImage {
  public:
   // Each set covers those before it, and `passed` covers all. The files are put below `folder`, and have the time
-  // `time_ns`.
+  // `time_ns`, unless they are passed: see abi::PassedName::Kind::kDated.
   static Result<FilesImage> Make(std::span<const FileSet* const> sets, const std::string& folder, std::uint64_t time_ns,
                                  const PassedFiles& passed);
 

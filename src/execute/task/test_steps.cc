@@ -52,6 +52,17 @@ StepFailure FailureOf(std::string_view step, std::string_view reason) {
   return {.reason = fmt::format("{} failed: {}", step, reason)};
 }
 
+// Each name is passed on as a file of its own, so a write to one would miss the others.
+std::optional<std::string> FindWrittenHardLink(const StepRecord& before, const auto& is_written) {
+  std::optional<std::string> reason;
+  ForEachPassedName(before.names, [&](const abi::PassedName& name) {
+    if (reason || name.kind != kHardLink || !is_written(std::string(name.path))) return;
+    reason = fmt::format("wrote {}, which `before` left with a hard link that is not passed on\nuse `ln -s` or `cp`",
+                         name.path);
+  });
+  return reason;
+}
+
 }  // namespace
 
 TestSteps::TestSteps(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host, OutFiles& files,
@@ -74,8 +85,27 @@ Result<std::optional<std::string>> TestSteps::Begin() {
     TRY(SaveBefore(*before, files_, blobs_, blobs_.task()));
   }
   TRY(Adopt(*before));
-  TRY(files_.AddText(std::string(abi::kPassedNamesFile), AsBytes(folder_.ForBench(before->names))));
+  const LinksToFiles lent = LentLinks(*before);
+  for (const auto& [path, link] : lent) {
+    TRY(CopyInto(files_, *folder_.NameOf(path), {blobs_.task(), link.contents}, blobs_));
+  }
+  std::string names;
+  ForEachPassedName(before->names, [&](const abi::PassedName& name) {
+    if (name.kind == kLink ? !lent.contains(std::string(name.path)) : name.target.empty()) name.AppendTo(names);
+  });
+  TRY(files_.AddText(std::string(abi::kPassedNamesFile), AsBytes(folder_.ForBench(names))));
   return before->failure ? std::optional(before->failure->reason) : std::nullopt;
+}
+
+LinksToFiles TestSteps::LentLinks(const StepRecord& before) const {
+  if (LinksOf(before).empty()) return {};
+  std::vector<const FileSet*> sets = test_.FileSets();
+  sets.push_back(&context_.job.inputs);
+  std::set<std::string> inputs;
+  for (const FileSet* set : sets) {
+    for (const auto& [name, file] : *set) inputs.insert(name);
+  }
+  return LentLinksOf(before, folder_, inputs);
 }
 
 Result<std::optional<StepRecord>> TestSteps::RestoreKept() {
@@ -134,9 +164,11 @@ Result<StepRecord> TestSteps::Run(CommandStep step, const CommandSetup& command)
 Result<> TestSteps::Adopt(const StepRecord& step) {
   for (const Warning& warning : step.warnings) test_.AddWarning(warning.kind, warning.text);
   ForEachPassedName(step.names, [&](const abi::PassedName& changed) {
-    if (const auto name = folder_.NameOf(changed.path); name && changed.kind == kGone) files_.Forget(*name);
+    if (const auto name = folder_.NameOf(changed.path); name && (changed.kind == kGone || changed.kind == kLink)) {
+      files_.Forget(*name);
+    }
   });
-  for (const auto& [path, contents] : step.files) {
+  for (const auto& [path, contents] : FilesOf(step)) {
     const std::optional<std::string> name = folder_.NameOf(path);
     if (!name) continue;
     files_.Forget(*name);
@@ -154,9 +186,13 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   test_.set_lines_before(lines_);
   std::optional<StepFailure> failure = before.failure;
   std::optional<std::string> settled;
+  std::optional<std::string> misuse;
+  PassedFiles passed = TRY(FilesForAfter(before, misuse));
+  TRY(CopyLinkedFiles(passed));
+  if (!failure && misuse && result.outcome == Outcome::kOk) failure = {.reason = *misuse};
   if (!failure && test_.setup().after && !(settled = TRY(test_.FindErrors(result, blobs_)))) {
     result = {.test = result.test};
-    failure = TRY(RunAfter(before, spent));
+    failure = TRY(RunAfter(before, std::move(passed), spent));
   }
   if (failure) {
     settled = failure->reason;
@@ -169,44 +205,109 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   return kept && !kept->failure ? KeepBefore(*kept, test_.name(), result.files, blobs_) : Result<>();
 }
 
-Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before, std::chrono::nanoseconds spent) try {
-  PassedFiles earlier = TRY(FilesForAfter(before));
+Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before, PassedFiles earlier,
+                                                       std::chrono::nanoseconds spent) try {
   for (const abi::Stream stream : {kStdout, kStderr}) {
     const OutputFile text = TRY(files_.SealWithMaker(TestText::ScratchFileOf(stream)));
     lines_[LogOf(stream)] += TRY(CountLines(text, blobs_));
-    if (RivalIn(earlier.files, folder_.PathOf(LogOf(stream))) == nullptr)
+    if (RivalIn(earlier.files, folder_.PathOf(LogOf(stream))) == nullptr) {
       earlier.files[folder_.PathOf(LogOf(stream))] = text;
+      abi::PassedName{kDated, folder_.PathOf(LogOf(stream)), abi::PassedName::kNext}.AppendTo(earlier.names);
+    }
   }
-  const StepRecord after =
-      TRY(Run({.name = "after", .earlier = std::move(earlier), .spent = spent}, *test_.setup().after));
+  const StepRecord after = TRY(Run({.name = "after", .earlier = earlier, .spent = spent}, *test_.setup().after));
   for (const abi::Stream stream : {kStdout, kStderr}) {
     DraftFile* text = TRY(files_.Make(TestText::ScratchFileOf(stream), /*size=*/0));
     TRY(AppendPart(*text, {blobs_.task(), TextOf(after, stream)}, blobs_));
   }
+  for (const std::string& link : FollowLinks(earlier.names) | std::views::keys) {
+    const std::optional<std::string> name = folder_.NameOf(link);
+    if (name && !earlier.files.contains(link)) files_.Forget(*name);
+  }
   TRY(Adopt(after));
-  return after.failure;
+  ForEachPassedName(after.names, [&](const abi::PassedName& name) {
+    if (name.kind == kGone) earlier.files.erase(std::string(name.path));
+  });
+  earlier.names += after.names;
+  for (const auto& [path, contents] : FilesOf(after)) {
+    earlier.files[path] = {blobs_.task(), contents};
+    abi::PassedName{kGone, path, ""}.AppendTo(earlier.names);  // It may have been a link.
+  }
+  TRY(CopyLinkedFiles(earlier));
+  for (const auto& [path, link] : LinksOf(after)) {  // The step has also followed the images' links.
+    const std::optional<std::string> name = folder_.NameOf(path);
+    if (!name || !earlier.files.contains(link.file)) continue;
+    files_.Forget(*name);
+    TRY(CopyInto(files_, *name, {blobs_.task(), link.contents}, blobs_));
+  }
+  const auto is_written = [&](const std::string& path) { return after.files.contains(path); };
+  const std::optional<std::string> misuse = FindWrittenHardLink(before, is_written);
+  return misuse && !after.failure ? FailureOf("after", "it " + *misuse) : after.failure;
 } catch (const TaskFault& fault) {
   return FailureOf("after", fault.reason);
 }
 
 // Of the working folder, the bench has the last word: all that `before` made there has gone, unless the bench has it.
-Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before) {
+Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::optional<std::string>& misuse) {
   PassedFiles passed;
   std::string outside;
   const auto mark_gone = [&](std::string_view path) { abi::PassedName{kGone, path, ""}.AppendTo(passed.names); };
   ForEachPassedName(before.names, [&](const abi::PassedName& name) {
-    folder_.NameOf(name.path) ? mark_gone(name.path) : name.AppendTo(outside);
+    if (name.kind == kLeadsTo || name.kind == kHardLink) return;
+    folder_.NameOf(name.path) && name.kind != kDated ? mark_gone(name.path) : name.AppendTo(outside);
   });
-  for (const auto& [path, contents] : before.files) {
+  for (const auto& [path, contents] : FilesOf(before)) {
     folder_.NameOf(path) ? mark_gone(path) : void(passed.files[path] = {blobs_.task(), contents});
   }
   const std::string names_file(abi::kPassedNamesFile);
   const FileRef names = TRY(files_.Size(names_file)) ? TRY(files_.Seal(names_file)) : FileRef();
-  passed.names += outside + folder_.FromBench(AsText(TRY(FileReader(blobs_, names, blobs_.task()).ReadAll())));
+  const std::string of_bench = folder_.FromBench(AsText(TRY(FileReader(blobs_, names, blobs_.task()).ReadAll())));
+  passed.names += outside + of_bench;
+  std::set<std::string_view> written;
+  ForEachPassedName(of_bench, [&](const abi::PassedName& name) {
+    if (name.kind == kDated) written.insert(name.path);
+  });
   for (const std::string& name : TRY(files_.Names())) {
-    if (!name.starts_with('/')) passed.files[folder_.PathOf(name)] = TRY(files_.SealWithMaker(name));
+    if (name.starts_with('/')) continue;
+    const std::string path = folder_.PathOf(name);
+    const FileRef contents = (passed.files[path] = TRY(files_.SealWithMaker(name))).contents;
+    const auto old = before.files.find(path);
+    // The bench does not date what its children wrote.
+    if (old != before.files.end() && old->second != contents && !written.contains(path)) {
+      abi::PassedName{kDated, path, abi::PassedName::kNext}.AppendTo(passed.names);
+      written.insert(old->first);
+    }
+  }
+  const auto is_written = [&](const std::string& path) { return written.contains(path); };
+  if (const auto reason = FindWrittenHardLink(before, is_written)) misuse = "the bench " + *reason;
+  for (const auto& [path, link] : LentLinks(before)) {
+    const auto copy = passed.files.find(path);
+    if (copy == passed.files.end()) continue;
+    const std::string name = *folder_.NameOf(path);
+    if (written.contains(path) || written.contains(link.file) || copy->second.contents != link.contents) {
+      misuse = fmt::format(
+          "the bench wrote {} or the file that it is a link to, but had only a copy of {}\n"
+          "have `before` make a copy, or link it straight to a file that is in `files` or that it wrote in the list's "
+          "folder",
+          name, link.file);
+      continue;
+    }
+    passed.files.erase(copy);
+    files_.Forget(name);
+    abi::PassedName{kLink, path, link.target}.AppendTo(passed.names);
   }
   return passed;
+}
+
+Result<> TestSteps::CopyLinkedFiles(const PassedFiles& passed) {
+  for (const auto& [link, end] : FollowLinks(passed.names)) {
+    const std::optional<std::string> name = folder_.NameOf(link);
+    const auto file = passed.files.find(end);
+    if (!name || file == passed.files.end() || RivalIn(passed.files, link) != nullptr) continue;
+    files_.Forget(*name);
+    TRY(CopyInto(files_, *name, file->second, blobs_));
+  }
+  return {};
 }
 
 Result<> TestSteps::DropUnlistedOutputs() {

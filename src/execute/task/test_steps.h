@@ -1,6 +1,7 @@
 #pragma once
 
 #include "execute/task/command_step.h"
+#include "execute/task/passed_links.h"
 #include "execute/task/step_record.h"
 #include "execute/task/test_part.h"
 
@@ -36,8 +37,13 @@ class TestSteps {
   // Applies it to the test's own files and warnings.
   Result<> Adopt(const StepRecord& step);
 
-  Result<std::optional<StepFailure>> RunAfter(const StepRecord& before, std::chrono::nanoseconds spent);
-  Result<PassedFiles> FilesForAfter(const StepRecord& before);
+  Result<std::optional<StepFailure>> RunAfter(const StepRecord& before, PassedFiles earlier,
+                                              std::chrono::nanoseconds spent);
+  // Takes back the copies that the bench was lent. Sets `misuse` if one did not behave as its link would have.
+  Result<PassedFiles> FilesForAfter(const StepRecord& before, std::optional<std::string>& misuse);
+  LinksToFiles LentLinks(const StepRecord& before) const;
+  // As for a command: a link to a file that the test wrote is judged and delivered as a copy.
+  Result<> CopyLinkedFiles(const PassedFiles& passed);
   Result<> DropUnlistedOutputs();
   Result<> PutTextFirst(const StepRecord& before, TaskResult& result);
 

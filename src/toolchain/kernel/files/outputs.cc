@@ -1,5 +1,6 @@
 #include "toolchain/kernel/files/outputs.h"
 
+#include "abi/passed_names.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/passed_names.h"
@@ -27,7 +28,8 @@ InodePointer FileBehind(const std::string& link, bool is_any) {
 }
 
 // All that is in a folder which has been renamed has a new name.
-void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool without_mapped) {
+void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool without_mapped,
+               std::multimap<Nanoseconds, std::string>& times) {
   if (folder.is_unread() && !is_all_new) return;
   for (const auto& [name, named] : folder.entries()) {
     if (IsStep() && IsKernelsOwn(prefix + name)) continue;
@@ -38,15 +40,20 @@ void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool w
     if (inode->behaviour ||
         !(inode->is_folder() || (S_ISREG(inode->mode) && (is_new || inode->contents.has_changed()))))
       continue;
-    if (prefix.size() + name.size() > kMostNameBytes) {
+    const bool is_link = S_ISLNK(named->mode);
+    const bool is_old = is_link && !inode->is_new && !inode->contents.has_changed();
+    const std::string path = is_old ? Text(abi::kCopiesOfOldFiles.substr(1), "/", prefix, name) : prefix + name;
+    if (path.size() > kMostNameBytes) {
       Warn(Text("files whose paths have more than ", kMostNameBytes, " bytes were not delivered"));
     } else if (inode->is_folder()) {
-      SendUnder(*inode, Text(prefix, name, "/"), is_new, without_mapped);
+      SendUnder(*inode, Text(prefix, name, "/"), is_new, without_mapped, times);
     } else if (without_mapped && inode->contents.has_shared_writer()) {
       Warn(Text(prefix, name, " was not delivered, since it was mapped for writing when the test timed out"));
     } else {
       const abi::command::Output output = {inode->contents.OwnOffset(), inode->contents.size()};
-      SendToNode(MessageKind::kOutput, Text(BytesOf(output), prefix, name));
+      SendToNode(MessageKind::kOutput, Text(BytesOf(output), path));
+      if (!IsStep()) continue;
+      is_link ? SendLinkToFile(prefix + name, *named, *inode) : void(times.emplace(inode->modified, path));
     }
   }
 }
@@ -56,8 +63,10 @@ void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool w
 void SendOutputs(bool without_mapped) {
   if (IsStep()) SendPassedNames();
   const Result<Entry> entry = Resolve(AT_FDCWD, TopFolder(), LastLink::kFollowed);
+  std::multimap<Nanoseconds, std::string> times;
   if (entry && entry->inode && entry->inode->is_folder())
-    SendUnder(*entry->inode, "", entry->inode->is_new, without_mapped);
+    SendUnder(*entry->inode, "", entry->inode->is_new, without_mapped, times);
+  SendTimes(times);
 }
 
 }  // namespace tine::kernel

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "abi/passed_names.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/files/images.h"
 #include "toolchain/kernel/files/paths.h"
 
 namespace tine::kernel {
@@ -36,18 +38,14 @@ void SendGone(Inode& was, Inode* now, const std::string& prefix, bool is_all_new
   }
 }
 
-bool LeadsToFile(const std::string& path) {
-  const Result<Entry> entry = Resolve(AT_FDCWD, "/" + path, LastLink::kFollowed);
-  return entry && entry->inode && S_ISREG(entry->inode->mode) && !entry->inode->behaviour;
-}
-
 void SendMade(Inode& folder, const std::string& prefix, bool is_all_new) {
   if (folder.is_unread() && !is_all_new) return;
   for (const auto& [name, inode] : folder.entries()) {
     const std::string path = prefix + name;
     const bool is_new = is_all_new || inode->is_new;
     if (inode->behaviour || !IsPassedOn(path)) continue;
-    if (is_new && S_ISLNK(inode->mode) && !LeadsToFile(path)) Send(kLink, path, inode->target);
+    if (is_new && S_ISLNK(inode->mode)) Send(kLink, path, inode->target);
+    if (is_new && S_ISREG(inode->mode) && inode->links > 1) Send(kHardLink, path, inode->Path());
     if (is_new && inode->is_folder()) Send(kFolder, path);
     if (inode->is_folder()) SendMade(*inode, path + "/", is_new);
   }
@@ -59,6 +57,20 @@ bool IsKernelsOwn(const std::string& path) {
   constexpr auto kPaths =
       std::to_array<std::string_view>({"dev", "proc", "sys", "etc/group", "etc/hosts", "etc/passwd", "etc/protocols"});
   return std::ranges::count(kPaths, path) > 0;
+}
+
+void SendLinkToFile(const std::string& path, const Inode& link, const Inode& file) {
+  Send(kLink, path, link.target);
+  Send(kLeadsTo, path, file.Path());
+}
+
+// Only the order of new times is sent, so that what is saved of a step does not depend on its clock.
+void SendTimes(const std::multimap<Nanoseconds, std::string>& files) {
+  Nanoseconds last = 0;
+  for (const auto& [time, path] : files) {
+    const std::string_view order = std::exchange(last, time) == time ? abi::PassedName::kSame : abi::PassedName::kNext;
+    Send(kDated, path, time <= NewestTimeInImages() ? Text(time) : std::string(order));
+  }
 }
 
 void SendPassedNames() {
