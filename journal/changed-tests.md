@@ -887,10 +887,34 @@ What that reader restored has had no other reader. It only adds demands, but for
 
 W124's limit still has no test. No frozen release has a Verilated model, and a forged number of rules would not bring back the old runtime.
 
-## Release 0.7.0: changes that have had no second reader
+## Release 0.7.0: seven members of etcd, by a second reader
+
+The reader wrote none of [that design](one-absent-host.md), and compared the tests with their text at 2ce7573b.
+
+| Change | Verdict |
+|---|---|
+| `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes | As strict. It still compares every seat's rack, no rack has over three of seven, and both old answers are kept for eleven nodes |
+| `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves five nodes of 48, where it left four | **It was weaker, and has been mended.** Its demands were the same. But with five nodes, the last is a holder beyond the 32 best ranked for 4.8% of runs, where it was for 13%. So 24 jobs met the case of [NNG4](bugs/NNG4-holders-far-down-the-ranking.md) 69% of the time, and not 96%. The reader raised them to 72, which gives 97%. These figures are by counting, for ranks that are independent and even |
+
+The same reader went through the design and its code.
+
+| Question | Verdict |
+|---|---|
+| Can the record that is added to etcd's log corrupt a member? | We found no way. A lone etcd 3.4 was killed amid writes 25 times, across snapshots and four files of its log, and had its term raised once or twice each time. It always started, in a later term, with every acknowledged value. No real power was cut |
+| Can doing without a member give two answers? | It could in two narrow cases, each with two old disks: [L680](bugs/L680-two-rounds-clear-four-laggards.md) and [L681](bugs/L681-a-promoted-learner-hides-its-log.md). Both are fixed. In 16 simulated power cuts of twelve real nodes, with up to three laggards, two old or empty disks and a member dead or paused, none of 78 acknowledged runs was denied or changed |
+| Are three whole copies of an input log enough? | Yes, since every safe append is on all four. With an emptied replica and an absent one, a job waits, and names the absent node |
+
+## Release 0.7.0: histories, by another reader
+
+The reader did not write 75710075, and compared both tests with their text at 2ce7573b.
+
+| Change | Verdict |
+|---|---|
+| The missed history | **Right, and stricter than a test that was expected to fail.** The old one demanded a file on every node, which is a means. The new one passes only if a lead without the last history extends it. It stops no node, so that half of NSH1 rests on the unit test, whose transport never loses or delays a message. The reader tried it by hand on six real nodes, killing each night's lead before the next: in five nights of five the longest test started first |
+| `Histories.AreEachUsersOwnAndForgottenIfDamaged` | **As strict.** The same three cases, with the same inputs. It no longer goes through `Load`, so it does not show that a damaged file gives an empty history to a fork, only that it is not read |
+
+## Release 0.7.0: links of steps, not yet read by a second reader
 
 | Change | Why |
 |---|---|
-| `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
-| `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |
 | `test_random_steps_have_the_verdicts_text_and_files_of_linux` demands that a link to an old file is not delivered, and demanded that it was | That was [W714](bugs/W714-a-steps-link-to-an-old-file-is-evidence.md); a command delivers none |

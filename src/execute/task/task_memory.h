@@ -53,6 +53,8 @@ class TaskMemory {
   // The end of a task that is not the root. Writes in `dropped` are left out. If its last writes were not all made
   // since its last Pause, `digest` is what it would then have ended with.
   Result<> Finish(const RangeSet& dropped, TaskResult& result, const std::optional<Hash>& digest = {});
+  // The end of one that has failed, so that none of its writes is wanted. It may follow Finish.
+  void Abandon();
 
   // Two tasks whose memory differs have different digests, provided that each merge is folded in by its caller.
   const Hash& digest() const { return digest_; }
