@@ -912,3 +912,9 @@ The reader did not write 75710075, and compared both tests with their text at 2c
 |---|---|
 | The missed history | **Right, and stricter than a test that was expected to fail.** The old one demanded a file on every node, which is a means. The new one passes only if a lead without the last history extends it. It stops no node, so that half of NSH1 rests on the unit test, whose transport never loses or delays a message. The reader tried it by hand on six real nodes, killing each night's lead before the next: in five nights of five the longest test started first |
 | `Histories.AreEachUsersOwnAndForgottenIfDamaged` | **As strict.** The same three cases, with the same inputs. It no longer goes through `Load`, so it does not show that a damaged file gives an empty history to a fork, only that it is not read |
+
+## Release 0.7.0: links of steps, not yet read by a second reader
+
+| Change | Why |
+|---|---|
+| `test_random_steps_have_the_verdicts_text_and_files_of_linux` demands that a link to an old file is not delivered, and demanded that it was | That was [W714](bugs/W714-a-steps-link-to-an-old-file-is-evidence.md); a command delivers none |
