@@ -84,6 +84,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L460](L460-a-power-cut-lost-a-local-runs-progress.md) | Without a cluster, a power cut lost what a run had shown | fixed |
 | [L461](L461-a-cancel-while-an-answer-took-the-saved-tasks-room.md) | A cancel lost a local run's saved tasks while its answer was taking their room | fixed |
 | [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md) | A kill loses a local run's saved tasks while its answer is taking their room | fixed |
+| [L680](L680-two-rounds-clear-four-laggards.md) | Two rounds of reports could clear a quorum of members that lack a commit | fixed |
+| [L681](L681-a-promoted-learner-hides-its-log.md) | A member that had just been promoted hid its log after a power cut | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -188,6 +190,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W441](W441-blame-of-files-of-one-name.md) | `blame` did not tell apart files of one name | fixed |
 | [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
 | [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed |
+| [W661](W661-an-excuse-hides-a-stop.md) | An excused line made a test pass whatever else Verilator had counted | fixed |
+| [W710](W710-errors-in-a-steps-logs-pass.md) | An error of Icarus, GHDL or cocotb in a log that a step wrote passes | fixed |
+| [W711](W711-outputs-hide-a-tests-own-stdout-log.md) | `outputs` hides the errors in a test's own stdout.log | fixed |
+| [W712](W712-arguments-join-a-here-document.md) | A script that ends with a here-document loses its arguments | fixed |
+| [W713](W713-after-finds-files-of-one-age.md) | `after` finds files that are all of one age | fixed |
+| [W714](W714-a-steps-link-to-an-old-file-is-evidence.md) | A step's link to an old file satisfies `logs` and `expect` | fixed |
+| [W715](W715-a-write-through-a-link-misses-its-file.md) | A bench's write through a link of `before` misses the file | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -300,6 +309,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H501](H501-undelivered-long-files-fill-the-disk.md) | A command's undelivered long files fill its node's disk | fixed |
 | [H540](H540-a-chunk-without-signals-crashes-the-compiler.md) | Logic that used no signal crashed the compiler under `-ftine-skip` | fixed |
 | [H620](H620-a-leaking-test-aborts-its-list.md) | A test that leaks or dumps without end aborts its list | fixed |
+| [H666](H666-why-waits-for-old-inputs.md) | `why` waited for ever for a trial of old inputs | fixed |
+| [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | open |
+| [H700](H700-a-rerun-that-hangs-is-never-stopped.md) | A rerun that hangs is neither timed out nor aborted | open |
+| [H730](H730-sound-tests-given-up-for-the-spill-of-ended-ones.md) | Sound tests are given up for the spill of those that have ended | fixed |
 | [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) | A loop of joins outlasts its `timeout` thousands of times over | fixed |
 | [H771](H771-a-long-heartbeat-hides-an-overrun.md) | A long `TINE_HEARTBEAT_US` hides an overrun | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
@@ -349,6 +362,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B390](B390-a-sound-seed-is-refused-after-a-branch.md) | A sound seed is refused after a shared boot | open |
 | [B440](B440-cached-objects-of-an-earlier-driver.md) | The tests' cache of objects outlived a change to `tine-c++`'s flags | fixed |
 | [B450](B450-a-run-that-fits-passes-its-quota.md) | A run that fits its user's quota was aborted for passing it | fixed |
+| [B662](B662-the-first-error-is-missed.md) | `--end` went to a test's end, and not to its error | fixed |
+| [B663](B663-why-gives-up-on-a-night.md) | `why --night` found no cause, although another test with the error had one | fixed |
+| [B664](B664-why-ignores-a-failed-boot.md) | `why` could not be asked about a shared boot that failed | fixed |
+| [B665](B665-a-failed-boot-quotes-an-excused-line.md) | The reason for a failed shared boot quotes a line that the list excuses | open |
+| [B731](B731-only-the-first-test-given-up-is-named.md) | Only the first test that is given up is named | fixed |
+| [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
+| [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
