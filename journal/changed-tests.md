@@ -913,6 +913,17 @@ The reader did not write 75710075, and compared both tests with their text at 2c
 | The missed history | **Right, and stricter than a test that was expected to fail.** The old one demanded a file on every node, which is a means. The new one passes only if a lead without the last history extends it. It stops no node, so that half of NSH1 rests on the unit test, whose transport never loses or delays a message. The reader tried it by hand on six real nodes, killing each night's lead before the next: in five nights of five the longest test started first |
 | `Histories.AreEachUsersOwnAndForgottenIfDamaged` | **As strict.** The same three cases, with the same inputs. It no longer goes through `Load`, so it does not show that a damaged file gives an empty history to a fork, only that it is not read |
 
+## Release 0.7.0: inline forks and H430, by their tester
+
+The reader wrote none of [that design](inline-forks.md), compared the code and tests with those of 2ce7573b, and ran 18 listed tests that overrun, or do not, in different places.
+
+| Change | Verdict |
+|---|---|
+| `test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted` ran with `TINE_HEARTBEAT_US=0` | **It was narrower, and has been restored.** Its demands were the same, but not under the default setting. The variable has gone. Its last task now makes a logged call, which promotes the whole chain. The limits, depths and demands are those of 2ce7573b. That edit has had no reader but its author |
+| [H430](bugs/H430-each-tiny-child-logs-its-end.md)'s fix: is each overrun still noticed? | Yes. Every joined child that overran stopped a task, also when it failed, exited, or was one of 3,000 on three nodes. Each run replayed. Only a long fixed heartbeat hid one: [H771](bugs/H771-a-long-heartbeat-hides-an-overrun.md), now fixed |
+| Is it noticed as soon? | **It was not**: over 3,000 more children could overrun first. That is [H770](bugs/H770-a-loop-of-joins-outlasts-its-timeout.md). Now a test, or a task that logs, stops at that very join. **Another task may still make up to seven more joins**, where 2ce7573b made none |
+| Is the same task stopped? | **No**, as limits.md says. The short child's join succeeds, and its ancestor times out, so that one can no longer catch the failure. The reason does not name the child. P98 holds as it is worded |
+
 ## Release 0.7.0: links of steps, not yet read by a second reader
 
 | Change | Why |
