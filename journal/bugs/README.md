@@ -195,6 +195,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W710](W710-errors-in-a-steps-logs-pass.md) | An error of Icarus, GHDL or cocotb in a log that a step wrote passes | fixed |
 | [W711](W711-outputs-hide-a-tests-own-stdout-log.md) | `outputs` hides the errors in a test's own stdout.log | fixed |
 | [W712](W712-arguments-join-a-here-document.md) | A script that ends with a here-document loses its arguments | fixed |
+| [W713](W713-after-finds-files-of-one-age.md) | `after` finds files that are all of one age | fixed |
+| [W714](W714-a-steps-link-to-an-old-file-is-evidence.md) | A step's link to an old file satisfies `logs` and `expect` | fixed |
+| [W715](W715-a-write-through-a-link-misses-its-file.md) | A bench's write through a link of `before` misses the file | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -311,6 +314,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | open |
 | [H700](H700-a-rerun-that-hangs-is-never-stopped.md) | A rerun that hangs is neither timed out nor aborted | open |
 | [H730](H730-sound-tests-given-up-for-the-spill-of-ended-ones.md) | Sound tests are given up for the spill of those that have ended | fixed |
+| [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) | A loop of joins outlasts its `timeout` thousands of times over | fixed |
+| [H771](H771-a-long-heartbeat-hides-an-overrun.md) | A long `TINE_HEARTBEAT_US` hides an overrun | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
