@@ -49,7 +49,9 @@ def paste_all(browser, folder):
     for verb, command in by_verb.items():
         words = ["bash", "-c", command + (" -- -batch" if verb == "debug" else "")]
         done = subprocess.run(words, cwd=folder, env=env, stdin=subprocess.DEVNULL, capture_output=True, timeout=TIMEOUT_S)
-        assert (done.returncode == 1 and b"wrong sum" in done.stderr) if verb == "rerun" else done.returncode == 0, done
+        # The test fails again, and its job has no earlier run.
+        code, words = {"rerun": (1, b"wrong sum"), "why": (2, b"nothing to compare")}.get(verb, (0, b""))
+        assert done.returncode == code and words in done.stdout + done.stderr, done
     return set(by_verb)
 
 
@@ -85,7 +87,7 @@ def test_only_commands_that_work_in_any_terminal_are_offered(start_cluster, star
     assert [offered("run", "0.1"), offered("test", "0.1"), offered("test", "0.0")] == [{"logs"}, {"logs", "rerun"}, set()]
     cluster.check("cancel", run)
     assert offered("run", "0.1", "#task .command") == {"debug", "profile", "replay"}
-    assert [offered("test", "0.1", "#wave .stack .row"), offered("test", "0.0")] == [{"debug", "logs", "rerun"}, {"debug"}]
+    assert [offered("test", "0.1", "#wave .stack .row"), offered("test", "0.0")] == [{"debug", "logs", "rerun", "why"}, {"debug"}]
     assert offered("test", "0") == {"replay", "logs"}
     refused = cluster("debug", run, "--task", "0", "--", "-batch")
     assert refused.code == 2 and "runs none of the program" in refused.stderr, refused

@@ -76,6 +76,6 @@ export function whyCard(test, signal) {
   };
   const button = h('button', {onclick: search});
   show(diagnosisIn(test.run));
-  const title = h('div.row', h('h2.rest', 'Cause'), command(`tine why ${run} --task ${test.word}`), test.has_run_ended && button);
+  const title = h('div.row', h('h2.rest', 'Cause'), test.has_run_ended && [command(`tine why ${run} --task ${test.word}`), button]);
   return h('section.card', {id: 'why'}, title, body);
 }
