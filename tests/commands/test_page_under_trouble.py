@@ -50,7 +50,7 @@ def paste_all(browser, folder):
         words = ["bash", "-c", command + (" -- -batch" if verb == "debug" else "")]
         done = subprocess.run(words, cwd=folder, env=env, stdin=subprocess.DEVNULL, capture_output=True, timeout=TIMEOUT_S)
         # The test fails again, and its job has no earlier run.
-        code, words = {"rerun": (1, b"wrong sum"), "why": (2, b"nothing to compare")}.get(verb, (0, b""))
+        code, words = {"rerun": (1, b"wrong sum"), "why": (1, b"nothing to compare")}.get(verb, (0, b""))
         assert done.returncode == code and words in done.stdout + done.stderr, done
     return set(by_verb)
 
