@@ -924,8 +924,17 @@ The reader wrote none of [that design](inline-forks.md), compared the code and t
 | Is it noticed as soon? | **It was not**: over 3,000 more children could overrun first. That is [H770](bugs/H770-a-loop-of-joins-outlasts-its-timeout.md). Now a test, or a task that logs, stops at that very join. **Another task may still make up to seven more joins**, where 2ce7573b made none |
 | Is the same task stopped? | **No**, as limits.md says. The short child's join succeeds, and its ancestor times out, so that one can no longer catch the failure. The reason does not name the child. P98 holds as it is worded |
 
-## Release 0.7.0: links of steps, not yet read by a second reader
+## Release 0.7.0: links of steps, and two slips
 
 | Change | Why |
 |---|---|
 | `test_random_steps_have_the_verdicts_text_and_files_of_linux` demands that a link to an old file is not delivered, and demanded that it was | That was [W714](bugs/W714-a-steps-link-to-an-old-file-is-evidence.md); a command delivers none |
+
+A second reader found that change right: delivering such a link was the bug. That reader also found the restored test of too few threads, and the restored tests of L192, L462 and frozen runs, as strict as before.
+
+These two are no fault tests, and have had no second reader:
+
+| Change | Why |
+|---|---|
+| `test_only_commands_that_work_in_any_terminal_are_offered` expects `rerun` and `why` too | The page offers them now. Each must give its documented exit code and its words. The test showed that the page offered a rerun of a test that had not ended, and `why` while the run went on; it no longer does |
+| The flow `terminal.py` waits for `cat` to echo a line before it types Ctrl-C | The native run, which is the oracle, hung once: the shell had taken the signal just before its `exec` |

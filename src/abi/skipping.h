@@ -108,7 +108,8 @@ inline constexpr char kEpochSymbol[] = "__tine_skip_epoch";
 inline constexpr char kLastInstanceSection[] = ".bss.tine.skip";
 
 // As Exit::failed: an audit has found a chunk asleep that was not idle. The reason names it, and the job is aborted.
-inline constexpr std::uint64_t kWrongSkip = 2;
+// It is no small number, so that a stray value there only fails its task.
+inline constexpr std::uint64_t kWrongSkip = 0x7069'6b73'676e'7277;
 
 // Bytes that some code may write without telling the runtime, in every module of a class. A chunk that uses them
 // compares them before it sleeps through a turn. Every object file has a section of these, even if that is empty.
