@@ -1,7 +1,6 @@
 """Lists of tests for tests/lists/subject.cc, which does what its arguments say."""
 
 import json
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +16,7 @@ def _assignments(keys: Keys) -> list[str]:
     return [f"{json.dumps(key)} = {text(value)}" for key, value in keys.items()]
 
 
-def write_list(folder: Path, tests: dict[str, Keys | list[str]], waive: Sequence[Keys] = (), **top: Any) -> Path:
+def write_list(folder: Path, tests: dict[str, Keys | list[str]], waive: Any = (), **top: Any) -> Path:
     """Writes a tests.toml. `tests` has, by name, each one's keys or just its arguments."""
     lines = _assignments(top)
     for name, keys in tests.items():

@@ -119,14 +119,17 @@ def functions_of(model, *flags):
 @pytest.mark.parametrize("verilator", VERILATORS[1:])
 def test_clearing_a_wide_variable_keeps_no_logic_awake(tine, tmp_path, verilator):
     model = Model(verilator, tmp_path, WIDE_FUNCTION)
-    assert any("VL_ZERO_RESET_W" in body for head, body in functions_of(model, "-O1").items() if "___nba_" in head or "___eval_body" in head)
+    hot = [body for head, body in functions_of(model, "-O1").items() if "___nba_" in head or "___eval_body" in head]
+    assert any("VL_ZERO_RESET_W" in body for body in hot)
     chunks = [body for head, body in functions_of(model, "-O1", "-ftine-skip").items() if ".chunk." in head]
     assert chunks and not any("VL_ZERO_RESET_W" in body for body in chunks)
     (tmp_path / "main.cpp").write_text(
         '#include "Vtb.h"\nint main() { Vtb top; for (int i = 0; i < 4000; ++i) top.clk = i % 2, top.eval(); }')
     bench = model.compile("main.cpp", "main.o")
-    skipping, ordinary = (tine.run(model.link(name, model.compile("model.cpp", f"{name}.o", "-O1", flag, "-ftine-skip-audit=1"), bench)).stdout
-                          for name, flag in (("skipping", "-ftine-skip"), ("ordinary", "-fno-tine-skip")))
+    skipping, ordinary = (
+        tine.run(model.link(name, model.compile("model.cpp", f"{name}.o", "-O1", flag, "-ftine-skip-audit=1"), bench)).stdout
+        for name, flag in (("skipping", "-ftine-skip"), ("ordinary", "-fno-tine-skip"))
+    )
     assert skipping == ordinary and len(set(skipping.splitlines())) == 8
 
 
