@@ -304,9 +304,14 @@ MemberState::Wait MemberState::Explain(Deadline now) const {
     const Charter& charter = heard ? heard->charter : charter_;
     // A cleared member does not read its log again, so its report may be from before it had one.
     const bool has_no_log = !report.lives.empty() && !report.log && !report.cleared;
+    // A founder that has yet to make its log has lost nothing. One that has been emptied since has another nonce.
+    const auto invites = [&](const Charter& one) {
+      return std::ranges::count(one.lineage.founders, charter.nonce) > 0;
+    };
+    const bool is_invited = invites(charter_) || CountHeard([&](const Heard& one) { return invites(one.charter); }) > 0;
     if (seat != self_ && (!heard || heard->IsMissed(now))) {
       missing.push_back(name);
-    } else if (!charter.has_log() || MayBeLearner(charter, seat) || has_no_log) {
+    } else if (charter.has_log() ? MayBeLearner(charter, seat) || has_no_log : !is_invited) {
       emptied.push_back(name);
     }
   }
