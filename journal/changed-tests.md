@@ -937,4 +937,4 @@ These two are no fault tests, and have had no second reader:
 | Change | Why |
 |---|---|
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `rerun` and `why` too | The page offers them now. Each must give its documented exit code and its words. The test showed that the page offered a rerun of a test that had not ended, and `why` while the run went on; it no longer does |
-| The flow `terminal.py` waits for `cat` to echo a line before it types Ctrl-C | The native run, which is the oracle, hung once: the shell had taken the signal just before its `exec` |
+| The flow `terminal.py` restores SIGINT's default action in its child | The native run, which is the oracle, hung whenever the suite ran in the background, which ignores that signal. Our first guess, a race with the shell's `exec`, was wrong |

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import pty
+import signal
 import termios
 
 
@@ -15,12 +16,11 @@ def read_until(terminal: int, end: bytes) -> bytes:
 
 child, terminal = pty.fork()
 if child == 0:
-    os.execlp("sh", "sh", "-c", 'read -r line; echo "got $line"; stty size; exec cat')
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # A suite that runs in the background has it ignored.
+    os.execlp("sh", "sh", "-c", 'read -r line; echo "got $line"; stty size; echo ready; exec cat')
 termios.tcsetwinsize(terminal, (24, 80))
 os.write(terminal, b"helo\x7flo\r")
-print(read_until(terminal, b"80\r\n"))
-os.write(terminal, b"ready\r")  # Wait for cat itself, since the shell can lose a signal that comes just before its exec.
-print(read_until(terminal, b"ready\r\nready\r\n"))
+print(read_until(terminal, b"ready\r\n"))
 os.write(terminal, b"\x03")
 print(os.waitpid(child, 0)[1])
 
