@@ -313,6 +313,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H666](H666-why-waits-for-old-inputs.md) | `why` waited for ever for a trial of old inputs | fixed |
 | [H668](H668-a-stray-exit-aborts-the-job.md) | A stray value in a task's exit aborted its job | fixed |
 | [H669](H669-a-slow-founder-calls-for-recover.md) | A new cluster whose first etcd was slow to start called for `recover` | fixed |
+| [H670](H670-a-leads-memory-behind-a-late-child.md) | A lead's memory can rise too far behind a late child | open |
 | [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | open |
 | [H700](H700-a-rerun-that-hangs-is-never-stopped.md) | A rerun that hangs is neither timed out nor aborted | open |
 | [H730](H730-sound-tests-given-up-for-the-spill-of-ended-ones.md) | Sound tests are given up for the spill of those that have ended | fixed |
