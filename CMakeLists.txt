@@ -14,7 +14,7 @@ foreach(folder
         compute/schedule compute/engine compute/trail
         cluster/etcd cluster/health cluster/config cluster/catalog cluster/node
         toolchain/compiler toolchain/guest toolchain/kernel
-        tools/image tools/client tools/replay tools/signals tools/debug tools/report tools/why tools/dashboard tools/doctor tools/cli)
+        tools/image tools/client tools/replay tools/signals tools/debug tools/report tools/coverage tools/why tools/dashboard tools/doctor tools/cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(packaging)

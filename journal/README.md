@@ -43,6 +43,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Seeing simulated time](simulated-time.md)
 - [One boot for all tests](branching.md)
 - [Summing coverage](coverage.md)
+- [Ranking tests by coverage](ranking.md)
+- [JUnit under 30 MB](junit.md)
 - [Tools: a solver beside the task](tools.md)
 - [Starting a program directly](direct-start.md)
 - [Reports by tests, and nights](reports-by-tests.md)
@@ -156,6 +158,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A debugger that says when it does not know](honest-peek.md)
 - [Keeping checkpoints with a run](kept-checkpoints.md)
 - [From an RTL name to bytes](rtl-names.md)
+- [Names in a hierarchical build](blocks.md)
 - [Stopping at a time, and watching signals](signals.md)
 - [gdb backwards](going-back.md)
 - [The page, the timeline and the morning report](dashboard.md)

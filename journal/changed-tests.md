@@ -938,3 +938,13 @@ These two are no fault tests, and have had no second reader:
 |---|---|
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `rerun` and `why` too | The page offers them now. Each must give its documented exit code and its words. The test showed that the page offered a rerun of a test that had not ended, and `why` while the run went on; it no longer does |
 | The flow `terminal.py` restores SIGINT's default action in its child | The native run, which is the oracle, hung whenever the suite ran in the background, which ignores that signal. Our first guess, a race with the shell's `exec`, was wrong |
+
+## Release 0.7.0: JUnit that CI servers read
+
+None is a fault test. Each follows a change that was made on purpose; see [junit.md](junit.md).
+
+| Change | Why |
+|---|---|
+| Two tests in `test_reports_of_tests.py` read `new` from each case's text, and read it from a property | The schema forbids properties in a case. They demand the same values, in the same order |
+| `test_the_command_in_a_junit_report_names_the_cluster` takes the command from the last line of the failure's text, and took the whole text | The reason now comes before it |
+| `test_a_junit_report_may_be_larger_than_memory` demands both ends of each of 50 texts, and 27 to 30 MB in all. It demanded all 50 MB | The file is now under 30 MB. The workload and the bound on memory are the same, but the report alone no longer nears that bound |

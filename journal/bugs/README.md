@@ -373,6 +373,11 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B731](B731-only-the-first-test-given-up-is-named.md) | Only the first test that is given up is named | fixed |
 | [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
 | [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
+| [B900](B900-ci-servers-cannot-read-the-junit.md) | CI servers cannot read the JUnit report | fixed |
+| [B901](B901-all-timeouts-are-one-group.md) | All of a night's timeouts are one group | fixed |
+| [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |
+| [B903](B903-the-page-hides-what-was-sought.md) | The page hides the test or the error that was sought | fixed |
+| [B904](B904-a-hierarchical-build-has-no-waveform.md) | A hierarchical build has no waveform | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

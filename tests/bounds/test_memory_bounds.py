@@ -47,7 +47,8 @@ def test_a_junit_report_may_be_larger_than_memory(tine, compile_program, tmp_pat
     outcome = within_budget(tine, "run", "--junit", tmp_path / "junit.xml", compile_program(PRINTS), "--", 50, 1000)
     assert outcome.code == 0, outcome
     texts = [case.findtext("system-out") for case in ElementTree.parse(tmp_path / "junit.xml").iter("testcase")]
-    assert [(len(text), int(text[-10:])) for text in texts] == [(1_000_000, i) for i in range(50)]
+    assert [(int(text[990:1000]), int(text[-1000:-10], 16), int(text[-10:])) for text in texts] == [(i, 999, i) for i in range(50)]
+    assert 27_000_000 < sum(map(len, texts)) < (tmp_path / "junit.xml").stat().st_size < 30_000_000
 
 
 def test_a_junit_report_keeps_characters_that_lie_across_chunks(tine, compile_program, tmp_path):

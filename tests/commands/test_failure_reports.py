@@ -98,4 +98,5 @@ def test_the_command_in_a_junit_report_names_the_cluster(start_cluster, tine, co
     (link := tmp_path / "R&D <farm>").symlink_to(folder)
     outcome = tine.run("--cluster", link, "--junit", tmp_path / "junit", compile_program(BENCH), "--", "", "exit")
     (failure,) = xml.parse(tmp_path / "junit").iter("failure")
-    assert shlex.split(failure.text)[-2:] == ["--cluster", str(link)] and failure.text in outcome.stderr
+    advice = failure.text.splitlines()[-1]
+    assert shlex.split(advice)[-2:] == ["--cluster", str(link)] and advice in outcome.stderr

@@ -71,6 +71,11 @@ def test_failed_in_never_drops_a_test_or_its_seed_silently(tine, bench, tmp_path
     assert tine.run(*flags, "--only", "sum-a").code == 0
 
 
+def marks_in_junit(path):
+    lines = [line for case in ElementTree.parse(path).iter("testcase") for line in "".join(case.itertext()).splitlines()]
+    return [line.removeprefix("new: ") for line in lines if line.startswith("new: ")]
+
+
 def test_failures_are_new_or_not_by_the_same_jobs_last_run(anywhere, bench, tmp_path):
     def run(tests, *flags):
         return anywhere.run("--tests", write_list(tmp_path, tests), *flags, bench)
@@ -84,8 +89,7 @@ def test_failures_are_new_or_not_by_the_same_jobs_last_run(anywhere, bench, tmp_
         assert [line.split(":")[0] for line in text.splitlines() if ".sv" in line] == ["2 failed, with a new error", "2 failed, 1 new"]
     [entry] = json.loads(anywhere.check("ls", "--night", "friday", "--failed", "--json"))
     assert {test["name"]: test["new"] for test in entry["unpassed_tests"]} == {"a": False, "b": True, "c": True, "d": True}
-    marks = ElementTree.parse(tmp_path / "junit.xml").findall(".//property[@name='new']")
-    assert [mark.get("value") for mark in marks] == ["false", "true", "true", "true"]
+    assert marks_in_junit(tmp_path / "junit.xml") == ["false", "true", "true", "true"]
 
 
 FAILS_BY_SEED = r"""
@@ -112,8 +116,7 @@ def test_a_failure_of_a_seed_is_new_only_if_its_section_had_no_such_error(tine, 
     assert sections == {("same", False), ("changed", True), ("same-too", True), ("pinned", False)}
     rows = tine.check("tests", ran.result["run"]).splitlines()
     assert {row.split()[0] for row in rows if "new: " in row} == {name for name, is_new in marks.items() if is_new}
-    junit = ElementTree.parse(tmp_path / "junit.xml").findall(".//property[@name='new']")
-    assert [mark.get("value") == "true" for mark in junit] == list(marks.values())
+    assert [mark == "true" for mark in marks_in_junit(tmp_path / "junit.xml")] == list(marks.values())
 
 
 def test_a_night_is_listed_cancelled_waited_for_and_exported_as_one(anywhere, bench, tmp_path):

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "data/store/chunk_finder.h"
+#include "data/store/holes.h"
 #include "data/store/nameless_file.h"
 
 namespace tine {
@@ -15,7 +16,7 @@ constexpr std::size_t kMostOpenMirrors = 256;  // Each takes a descriptor.
 
 void Mirror::Write(std::uint64_t first_chunk, std::span<const Hash> hashes, ByteView bytes) {
   const MutexLock lock(mutex_);
-  if (file_ && !file_.WriteAt(first_chunk * kChunkBytes, bytes)) file_ = Fd();
+  if (file_ && !WriteWithHoles(file_, first_chunk * kChunkBytes, bytes)) file_ = Fd();
   if (!file_) return;
   for (const Hash& hash : hashes) chunks_.insert_or_assign(chunks_.end(), first_chunk++, hash);
 }
@@ -35,7 +36,7 @@ Result<Fd> Mirror::Finish(const FileRef& contents, BlobSource& source) {
   for (std::uint64_t index = 0; index < contents.chunk_count(); ++index) {
     const auto written = chunks_.find(index);
     if (written != chunks_.end() && written->second == TRY(finder.ChunkRef(index)).hash) continue;
-    if (!file.WriteAt(index * kChunkBytes, TRY(finder.Chunk(index)).bytes())) return Fd();
+    if (!WriteWithHoles(file, index * kChunkBytes, TRY(finder.Chunk(index)).bytes())) return Fd();
   }
   return file;
 }

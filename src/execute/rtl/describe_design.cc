@@ -224,6 +224,7 @@ class ModelDescriber {
       }
       if (!name && !IsScratch(field.name))  // So that `diff` says that it has not compared it.
         model_.held.push_back({.name = WholeName(path, Unescaped(field.name)), .kind = Kind::kOther, .bits = 1});
+      if (name) NoteIfBlock(WholeName(path, *name), field.offset);
       if (!name || IsOfWrapper(*name) || type.name().starts_with("sc_")) continue;
       if (type.kind() == Type::Kind::kPointer && (is_port || !IsVirtualInterface(type, WholeName(path, *name))))
         continue;
@@ -240,6 +241,13 @@ class ModelDescriber {
       AddVariable(variable, type, bits);
     }
     scattered_.merge(scattered);
+  }
+
+  void NoteIfBlock(const std::string& name, std::uint64_t offset) {
+    constexpr std::string_view kHandle = ".handle__V";
+    if (!name.ends_with(kHandle)) return;
+    const std::string path = name.substr(0, name.size() - kHandle.size());
+    model_.blocks.push_back({path, rtl_ == nullptr ? "" : rtl_->ModuleOf(path), offset});
   }
 
   // False if its members do not make it up.

@@ -7,6 +7,7 @@
 #include "abi/simulator.h"
 #include "base/codec.h"
 #include "base/fd.h"
+#include "execute/rtl/blocks.h"
 #include "execute/rtl/older_design.h"
 
 namespace tine {
@@ -65,6 +66,7 @@ Result<RtlDesign> ReadDesign(const ElfFile& program) {
         model.trace.signals.empty() &&
         std::ranges::any_of(program.symbols, [&](const auto& each) { return each.name.contains(function); });
   }
+  PlaceBlocks(design);
   return design;
 }
 

@@ -82,6 +82,21 @@ struct RtlTrace {
   TINE_ADDED_FIELDS(change_functions, activity_flag_offsets, pieces)
 };
 
+// An instance that is a model of its own, as --hierarchical makes.
+struct RtlBlock {
+  std::string path;                 // "tb.core[1]".
+  std::string module;               // That model's `top`.
+  std::uint64_t handle_offset = 0;  // Of the pointer to that model.
+  TINE_FIELDS(path, module, handle_offset)
+};
+
+// A block, at any depth, whose variables have been put among a model's own. See blocks.h.
+struct PlacedBlock {
+  std::string model;  // Its class.
+  std::uint64_t handle_offset = 0;
+  std::uint64_t root_pointer_offset = 0;
+};
+
 struct RtlModel {
   std::string name;     // Of its class.
   std::string top;      // Its top module.
@@ -95,8 +110,12 @@ struct RtlModel {
   std::vector<RtlVariable> assembled;  // Forced or split. They lie in the trace's values, and are made of its `pieces`.
   std::optional<std::string> unconfirmed;  // Why Verilator gave no bounds; empty if it did. Before rules 14, nothing.
   bool has_unread_trace = false;           // It was built for tracing, but `trace` is empty.
+  std::vector<RtlBlock> blocks;
+  // These two are never stored.
+  std::vector<PlacedBlock> placed;  // Each comes after the one that has its handle.
+  bool is_block = false;
   TINE_FIELDS(name, top, lacking, root_pointer_offset, time_exponent, held, trace, assignments, declared)
-  TINE_ADDED_FIELDS(assembled, unconfirmed, has_unread_trace)
+  TINE_ADDED_FIELDS(assembled, unconfirmed, has_unread_trace, blocks)
   bool Valid() const;
 };
 
@@ -106,7 +125,7 @@ struct RtlDesign {
   TINE_ADDED_FIELDS()
 };
 
-// kBadInput if the program has none. What an older link only guessed is left out.
+// kBadInput if the program has none. What an older link only guessed is left out, and blocks are placed.
 Result<RtlDesign> ReadDesign(const ElfFile& program);
 // To a program file that has not yet been stamped.
 Result<> AddDesign(const std::filesystem::path& program, const RtlDesign& design);

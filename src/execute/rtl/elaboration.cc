@@ -119,6 +119,11 @@ bool Elaboration::IsInterface(std::string_view path) const {
                              [](const Hierarchy::Place& place) { return place.scope->node->kind == "iface"; });
 }
 
+std::string Elaboration::ModuleOf(std::string_view path) const {
+  const std::vector<Hierarchy::Place> places = hierarchy_.Find(path);
+  return places.size() == 1 && places[0].variable == nullptr ? places[0].scope->node->name : "";
+}
+
 std::vector<std::string> Elaboration::DeclaredNames() const {
   std::set<std::string> names;
   for (const Hierarchy::Scope& scope : hierarchy_.scopes()) {

@@ -32,6 +32,8 @@ class Elaboration {
   std::vector<std::string> LinesOf(std::string_view path) const;
   std::uint32_t DriveRankOf(std::string_view path) const;
   bool IsInterface(std::string_view path) const;
+  // Of that instance. Empty if the tree does not have it.
+  std::string ModuleOf(std::string_view path) const;
   // Of all variables, in order.
   std::vector<std::string> DeclaredNames() const;
   // Whether this Verilator replaces arrays and structs by their elements and members, named as in the RTL.

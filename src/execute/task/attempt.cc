@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "abi/skipping.h"
+#include "abi/timed_out.h"
 #include "execute/program/instruction.h"
 #include "execute/task/fork_calls.h"
 #include "execute/task/inline_forks.h"
@@ -327,8 +328,11 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kStartTimeout:
       StartTimeout();
       return 0;
-    case kTimedOut:
-      TimeOut(TRY(guest_.Read<std::uint64_t>(arguments)));
+    case kTimedOut: {
+      const abi::TimedOut at = rules_version() >= 15 ? TRY(guest_.Read<abi::TimedOut>(arguments))
+                                                     : abi::TimedOut{TRY(guest_.Read<std::uint64_t>(arguments))};
+      TimeOut(at.ticks, at.simulated_time);
+    }
 
     case kWarn:
       TRY(Warn(TRY(guest_.Read<abi::Warn>(arguments))));

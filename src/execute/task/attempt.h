@@ -108,7 +108,7 @@ class Attempt {
   Result<> WatchTimeout();
   std::chrono::nanoseconds TimeTowardsTimeout() const;
   bool HasOverrunUnlogged() const;
-  [[noreturn]] void TimeOut(std::uint64_t tick);
+  [[noreturn]] void TimeOut(std::uint64_t tick, std::uint64_t simulated_time);
   std::chrono::nanoseconds ReadCpuClock() const;
   std::chrono::nanoseconds CpuTime() const;
   Result<> PrepareTestForCheckpoint();

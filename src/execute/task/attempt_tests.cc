@@ -1,8 +1,10 @@
 // What an attempt does for its job's list of tests.
 #include <csignal>
 
+#include "abi/timed_out.h"
 #include "execute/task/attempt.h"
 #include "execute/task/test_steps.h"
+#include "execute/task/time_of_timeout.h"
 
 namespace tine {
 namespace {
@@ -96,9 +98,11 @@ bool Attempt::HasOverrunUnlogged() const {
   return test_.setup().timeout && TimeTowardsTimeout() >= *test_.setup().timeout;
 }
 
-void Attempt::TimeOut(std::uint64_t tick) {
+void Attempt::TimeOut(std::uint64_t tick, std::uint64_t simulated_time) {
   if (test_.is_test()) result_.test = {.timed_out = true};
-  throw TaskFault{.reason = test_.DescribeTimeout("tick", tick), .signal = SIGXCPU};
+  std::string reason = test_.DescribeTimeout("tick", tick);
+  if (simulated_time != abi::TimedOut::kUnknown) reason = WithTimeOfTimeout(std::move(reason), simulated_time);
+  throw TaskFault{.reason = std::move(reason), .signal = SIGXCPU};
 }
 
 std::chrono::nanoseconds Attempt::ReadCpuClock() const { return stage_.sandbox->cpu_time() + tools_.charged_time(); }

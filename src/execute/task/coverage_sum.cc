@@ -43,6 +43,15 @@ Result<> ForEachPoint(const OutputFile& file, BlobSource& source, auto visit) {
 
 }  // namespace
 
+Result<> ForEachCoveragePoint(const OutputFile& file, BlobSource& source, const VisitPoint& visit) {
+  return ForEachPoint(file, source, visit);
+}
+
+Result<bool> StartsAsCoverage(const OutputFile& file, BlobSource& source) {
+  if (file.contents.size < kCoverageHeader.size()) return false;
+  return AsText(TRY(FileReader(source, file.contents, file.maker).Chunk(0)).bytes()).starts_with(kCoverageHeader);
+}
+
 Result<> CoverageSum::Add(const CoverageFile& file, BlobSource& source) {
   const auto [layout, is_new] = layouts_.try_emplace(file.points);
   std::vector<std::uint64_t*>& totals = layout->second;
@@ -70,9 +79,7 @@ Result<FileRef> CoverageSum::Write(BlobSink& sink) const {
 }
 
 Result<std::optional<CoverageFile>> AsCoverageFile(const OutputFile& file, TaskBlobs& blobs) {
-  if (file.contents.size < kCoverageHeader.size()) return std::nullopt;
-  const Blob start = TRY(FileReader(blobs, file.contents, file.maker).Chunk(0));
-  if (!AsText(start.bytes()).starts_with(kCoverageHeader)) return std::nullopt;
+  if (!TRY(StartsAsCoverage(file, blobs))) return std::nullopt;
   CoverageFile found = {.whole = file};
   if (file.contents.chunk_count() == 1) return found;
 

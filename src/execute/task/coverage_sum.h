@@ -2,6 +2,7 @@
 // is the names of its points, which are the same from test to test. So its maker also saves just the counts.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -26,6 +27,10 @@ struct CoverageFile {
   TINE_FIELDS(whole, counts, points)
 };
 
+using VisitPoint = std::function<void(std::string_view name, std::uint64_t count)>;
+Result<> ForEachCoveragePoint(const OutputFile& file, BlobSource& source, const VisitPoint& visit);
+Result<bool> StartsAsCoverage(const OutputFile& file, BlobSource& source);
+
 // Nothing, if it is some other kind of file.
 Result<std::optional<CoverageFile>> AsCoverageFile(const OutputFile& file, TaskBlobs& blobs);
 
@@ -37,6 +42,7 @@ class CoverageSum {
  public:
   Result<> Add(const CoverageFile& file, BlobSource& source);
   Result<FileRef> Write(BlobSink& sink) const;
+  const std::map<std::string, std::uint64_t>& totals() const { return totals_; }
 
  private:
   std::map<std::string, std::uint64_t> totals_;

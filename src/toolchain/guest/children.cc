@@ -14,6 +14,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/signals.h"
@@ -97,6 +98,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   }
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
   WatchReducedPlaces(planned);
+  CopyAllOpenForWriting();
   HoldStandardFiles(first_child);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
   UpdateMarkedPlaces();

@@ -77,6 +77,7 @@ constinit bool has_lost_borrower = false;  // Since the last evaluation.
 constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
+constinit std::uint64_t last_evaluated = kNever;
 constinit std::uint64_t evaluations_seen = 0;
 constinit std::array<const char*, 64> evaluated_models = {};      // Until they are destroyed.
 constinit std::array<const char*, 64> contexts_with_models = {};  // The latest first.
@@ -224,7 +225,8 @@ extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, con
   }
   if (__tine_simulation.is_evaluating != 0 && evaluating != model_class) return;
   evaluating = model_class;
-  __tine_highest_time = std::max(__tine_highest_time, TimeIfKnown());
+  last_evaluated = TimeIfKnown();
+  __tine_highest_time = std::max(__tine_highest_time, last_evaluated);
   // A checkpoint between these two must not seem to be within the evaluation before.
   ++__tine_simulation.evaluations;
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -293,6 +295,10 @@ void NoteExitInSimulation() { __tine_simulation.is_exiting = 1; }
 
 std::uint64_t LastTimeSeen() {
   return counted.signal != nullptr || is_set_by_program || __tine_time == 0 ? last_seen : __tine_time;
+}
+
+std::uint64_t TimeOfLastEvaluation() {
+  return last_evaluated != 0 || IsWatching() || MayAlwaysAskTime() ? last_evaluated : kNever;
 }
 
 bool HasEvaluated() { return evaluations_seen != 0; }

@@ -27,6 +27,8 @@ void CheckTimeAdvanced();
 void NoteExitInSimulation();
 
 std::uint64_t LastTimeSeen();
+// kNever if there has been none, or if only running the bench's own code could have told.
+std::uint64_t TimeOfLastEvaluation();
 // Whether an evaluation has begun since the first watch.
 bool HasEvaluated();
 

@@ -1,8 +1,10 @@
 #include "toolchain/guest/timeout.h"
 
+#include "abi/timed_out.h"
 #include "tine/tine.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
 #include "toolchain/guest/ticks.h"
@@ -96,7 +98,9 @@ void CheckTimeoutAtJoin() {
 }
 
 void EndIfTimedOut() {
-  if (slices.overdue != 0 && slices.are_counted) EndInParentProcess([] { CallNode(Call::kTimedOut, ticks()); });
+  if (slices.overdue == 0 || !slices.are_counted) return;
+  static_assert(abi::TimedOut::kUnknown == kNever);
+  EndInParentProcess([] { CallNode(Call::kTimedOut, abi::TimedOut{ticks(), TimeOfLastEvaluation()}); });
 }
 
 }  // namespace tine::guest

@@ -8,6 +8,7 @@ add_executable(tine
   command_line.cc
   completion_command.cc
   console.cc
+  coverage_command.cc kept_tests.cc ranked_lists.cc
   dashboard_command.cc
   debug_command.cc
   delivery.cc earlier_results.cc folder_coverage.cc out_folder.cc provenance.cc receipt.cc
@@ -57,6 +58,7 @@ add_executable(tine
 target_link_libraries(tine PRIVATE
   tine_client
   tine_counted_heap
+  tine_coverage
   tine_dashboard
   tine_debug
   tine_doctor

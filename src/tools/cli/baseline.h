@@ -14,6 +14,8 @@ class Baseline {
   // baseline of a run that `is_alone` in the command, and otherwise only of those that have its name.
   void Apply(RunSummary& run, bool is_alone) const;
 
+  const std::vector<RunSummary>& runs() const { return runs_; }
+
  private:
   std::vector<RunSummary> runs_;  // They have ended. Oldest first.
   bool is_night_ = false;

@@ -6,6 +6,7 @@
 #include "base/small_file.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
+#include "tools/cli/coverage_command.h"
 #include "tools/cli/open_service.h"
 #include "tools/client/interruption.h"
 #include "tools/dashboard/gateway.h"
@@ -83,6 +84,11 @@ Result<ExitCode> Show(const Flags& flags) {
     if (constexpr std::string_view kWhy = "/api/why/"; path.starts_with(kWhy)) {
       Result<HttpResponse> state = inquiries.Get(path.substr(kWhy.size()));
       return state ? *std::move(state) : HttpResponse::For(state.error());
+    }
+    if (constexpr std::string_view kCoverage = "/api/coverage/"; path.starts_with(kCoverage)) {
+      const Result<Json> view = CoverageView(flags.cluster, path.substr(kCoverage.size()));
+      return view ? HttpResponse{.content_type = "application/json", .body = Dump(*view)}
+                  : HttpResponse::For(view.error());
     }
     HttpResponse page = path == "/api/cluster-flag" ? flag : path == "/api/home-setting" ? home : pages(path);
     // That was asked each time, so a waveform that is kept here is lost with the right to read its run.

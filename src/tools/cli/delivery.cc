@@ -25,10 +25,12 @@ Result<> WriteUserText(const fs::path& path, const std::string& text) {
   });
 }
 
-Result<> WriteJunitFile(const fs::path& path, const FillFile& write_suites) {
+// `report` has measured the suites.
+Result<> WriteJunitFile(const fs::path& path, JunitReport& report, const FillFile& write_suites) {
   return WriteUserFile(path, [&](std::ostream& xml) -> Result<> {
-    TRY(write_suites(xml << kJunitStart));
-    xml << kJunitEnd;
+    report.Begin(xml);
+    TRY(write_suites(xml));
+    JunitReport::End(xml);
     return {};
   });
 }
@@ -96,9 +98,12 @@ std::string NameTask(const TaskId& task, const TestCases& tests) {
 Result<> WriteFiles(RunService& service, const Manifest& manifest, const TestCases& tests, const std::string& cluster,
                     const Destinations& destinations, BlobSource& blobs, Console& console) {
   if (!destinations.junit_file.empty()) {
-    TRY(WriteJunitFile(destinations.junit_file, [&](std::ostream& xml) {
-      return WriteJunitSuite(manifest, manifest.spec.name, tests, ClusterFlag(cluster), blobs, xml);
-    }));
+    const std::string flag = ClusterFlag(cluster);
+    const JunitSuite suite = {manifest, manifest.spec.name, tests, flag};
+    JunitReport report;
+    report.Measure(suite);
+    TRY(WriteJunitFile(destinations.junit_file, report,
+                       [&](std::ostream& xml) { return report.Write(suite, blobs, xml); }));
   }
   if (!destinations.out_folder.empty()) {
     std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
@@ -157,6 +162,14 @@ struct NightDelivery {
   std::size_t ok_count = 0;
   ExitCode code = ExitCode::kOk;
   std::map<std::string, unsigned> suites;  // How often each name has been asked for.
+  JunitReport junit;
+  // What Add has measured, but for what it must read again.
+  struct Suite {
+    RunId run;
+    std::string name;
+    std::vector<Novelty> novelties;
+  };
+  std::vector<Suite> measured;
 
   // Some readers keep only one of the cases that have the same class and name.
   std::string NameSuite(const std::string& name) {
@@ -164,7 +177,7 @@ struct NightDelivery {
     return count == 1 || name.empty() ? name : NameSuite(fmt::format("{} ({})", name, count));
   }
 
-  Result<> Add(RunId id, std::ostream* junit) {
+  Result<> Add(RunId id) {
     const Manifest manifest = TRY(service.Wait(id, {.on_progress = WatchOn(console).on_progress}));
     const RunRecord& record = manifest.record;
     const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
@@ -173,13 +186,26 @@ struct NightDelivery {
                             OneLine(manifest.spec.name)));
     TRY(SayWhatHappened(manifest, run, cluster, *blobs, console));
     console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
-    if (junit != nullptr) {
-      TRY(WriteJunitSuite(manifest, NameSuite(manifest.spec.name), run.tests, ClusterFlag(cluster), *blobs, *junit));
+    if (!destinations.junit_file.empty()) {
+      Suite& suite = measured.emplace_back(id, NameSuite(manifest.spec.name));
+      std::ranges::transform(run.tests, std::back_inserter(suite.novelties), &TestCase::novelty);
+      junit.Measure({manifest, suite.name, run.tests, ClusterFlag(cluster)});
     }
     if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, *blobs));
     results.push_back(ResultJson(manifest));
     ok_count += record.status == RunStatus::kOk;
     code = std::max(code, ExitCodeFor(manifest, run, destinations, console));
+    return {};
+  }
+
+  Result<> WriteSuites(std::ostream& xml) {
+    for (const auto& [id, name, novelties] : measured) {
+      const Manifest manifest = TRY(service.Wait(id, {}));
+      const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
+      TestCases tests = TRY(ListTestCases(manifest, *blobs));
+      for (std::size_t i = 0; i < std::min(tests.size(), novelties.size()); ++i) tests[i].novelty = novelties[i];
+      TRY(junit.Write({manifest, name, tests, ClusterFlag(cluster)}, *blobs, xml));
+    }
     return {};
   }
 
@@ -252,13 +278,10 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
 Result<ExitCode> DeliverNight(RunService& service, const std::string& cluster, std::span<const RunSummary> runs,
                               const Destinations& destinations, Console& console) {
   NightDelivery night{service, cluster, destinations, console};
-  const auto add_all = [&](std::ostream* junit) -> Result<> {
-    for (const RunSummary& run : runs) TRY(night.Add(run.id, junit));
-    return {};
-  };
-  TRY(destinations.junit_file.empty()
-          ? add_all(nullptr)
-          : WriteJunitFile(destinations.junit_file, [&](std::ostream& xml) { return add_all(&xml); }));
+  for (const RunSummary& run : runs) TRY(night.Add(run.id));
+  if (!destinations.junit_file.empty()) {
+    TRY(WriteJunitFile(destinations.junit_file, night.junit, std::bind_front(&NightDelivery::WriteSuites, &night)));
+  }
   console.Say(fmt::format("\ntine: {} of the night's {} ok", night.ok_count, Counted(runs.size(), "run")));
   if (night.file_count == 0 && !destinations.only.empty()) {
     return Fail(ErrorKind::kNotFound, "none of the night's files matches --only {}", Quoted(destinations.only));

@@ -69,6 +69,12 @@ std::uint64_t FreshSeed() {
   return std::uniform_int_distribution<std::uint64_t>(0, (1ULL << 53) - 1)(entropy);
 }
 
+void TakeDefaults(const KeptTests& kept, const JobFlags& flags, JobSpec& job) {
+  if (!flags.seed) job.seed = kept.run_seed;
+  if (job.arguments.empty()) job.arguments = kept.arguments;
+  job.environment.insert(kept.environment.begin(), kept.environment.end());
+}
+
 }  // namespace
 
 std::string UserName() {
@@ -98,6 +104,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.job.arguments = flags.arguments;
   spec.job.environment = TRY(ParseVariables(flags.environment));
   spec.job.seed = flags.seed ? *flags.seed : FreshSeed();
+  if (list && list->kept) TakeDefaults(*list->kept, flags, spec.job);
   if (flags.timeout_seconds) {
     spec.timeout = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(*flags.timeout_seconds));
   }
@@ -176,7 +183,9 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
     words.push_back("--failed-in " + *flags.failed_in);
   }
   choice.seeds = std::move(repeated_seeds_);
-  choice.seed_multiplier = flags.seed_multiplier.value_or(repeated_multiplier_.value_or(1));
+  choice.seed_multiplier =
+      flags.seed_multiplier.value_or(repeated_multiplier_.value_or(file.kept ? file.kept->seed_multiplier : 1));
+  if (file.kept) words.push_back("--tests " + flags.tests->filename().native());
   for (const std::string& glob : flags.only) words.push_back("--only " + glob);
   for (const std::string& tag : flags.tags) words.push_back("--tag " + tag);
   if (choice.seed_multiplier < 1) words.push_back(fmt::format("--seed-multiplier {}", choice.seed_multiplier));

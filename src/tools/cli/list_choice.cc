@@ -101,6 +101,18 @@ bool IsMatched(const TestChoice& choice, const std::string& name) {
          std::ranges::any_of(choice.globs, [&](const std::string& glob) { return Matches(glob, name); });
 }
 
+Result<> ChooseKept(const ListFile& file, std::vector<ChosenTest>& tests) {
+  if (!file.kept) return {};
+  std::map<std::string, std::uint32_t> missing = file.kept->seeds;
+  std::erase_if(tests, [&](const ChosenTest& test) { return missing.erase(test.name) == 0; });
+  if (!missing.empty()) {
+    return Fail(ErrorKind::kBadInput, "{} lacks the test {}, which is to be kept; put it back, or rank its tests again",
+                file.path.native(), Quoted(missing.begin()->first));
+  }
+  for (ChosenTest& test : tests) test.seed = file.kept->seeds.at(test.name);
+  return {};
+}
+
 Result<> ChooseByName(const ListFile& file, const TestChoice& choice, std::vector<ChosenTest>& tests) {
   for (const std::string& glob : choice.globs) {
     if (std::ranges::any_of(tests, [&](const ChosenTest& test) { return Matches(glob, test.name); })) continue;
@@ -156,6 +168,7 @@ Result<std::vector<ChosenTest>> ChooseTests(const ListFile& file, const TestChoi
   std::vector<ChosenTest> tests = TRY(ExpandSeeds(file, choice.seed_multiplier, run_seed));
   TRY(CheckNames(file, tests));
   TRY(MarkSeveralSeeds(file, tests));
+  TRY(ChooseKept(file, tests));
   TRY(ChooseByName(file, choice, tests));
   TRY(ChooseFailed(file, choice, tests));
   TRY(ChooseByTag(file, choice, tests));

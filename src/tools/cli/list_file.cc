@@ -260,9 +260,14 @@ class Reader {
   explicit Reader(ListFile& file) : file_(file) {}
 
   Result<> ReadAll() {
-    const File& list = *TRY(Open(file_.path, "check --tests"));
-    TRY(ReadWithTests(list, ListFile::Section()));
-    if (file_.tests.empty()) return ComplainOfTests(1);
+    const File* list = TRY(Open(file_.path, "check --tests"));
+    if (KeptTests::IsIn(list->toml)) {
+      file_.kept = TRY(KeptTests::Read(list->toml, file_.path));
+      const std::string remedy = "check 'from' in " + file_.path.native();
+      list = TRY(Open(file_.path = file_.kept->from, remedy));
+    }
+    TRY(ReadWithTests(*list, ListFile::Section()));
+    if (file_.tests.empty()) return ComplainOfTests(list->source.lines_before + 1);
     for (const File& each : files_) TRY(ReadWaivers(each.toml.root(), each.source.lines_before, file_));
     return {};
   }
@@ -385,7 +390,8 @@ bool ListFile::HasCommands() const { return std::ranges::any_of(tests, &Section:
 
 bool ListFile::HasVariables() const {
   const auto has_any = [](const Section& section) { return !section.setup.environment.empty(); };
-  return std::ranges::any_of(tops, has_any) || std::ranges::any_of(tests, has_any);
+  return (kept && !kept->environment.empty()) || std::ranges::any_of(tops, has_any) ||
+         std::ranges::any_of(tests, has_any);
 }
 
 Result<> ListFile::CheckSize(std::uint32_t line, std::uint64_t bytes) const {

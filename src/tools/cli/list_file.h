@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "execute/task/test_list.h"
+#include "tools/cli/kept_tests.h"
 
 namespace tine {
 
@@ -66,6 +67,7 @@ struct ListFile {
   }
 
   std::filesystem::path path;
+  std::optional<KeptTests> kept;  // If the file that was named only keeps some tests of `path`.
   std::vector<Source> sources;
   std::vector<Section> tops;  // That of `path`, and then that of each included file that has tests.
   std::vector<Section> tests;

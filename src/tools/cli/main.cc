@@ -11,6 +11,7 @@
 #include "base/process.h"
 #include "execute/tool/supervisor.h"
 #include "tools/cli/command_line.h"
+#include "tools/cli/coverage_command.h"
 #include "tools/cli/direct_run.h"
 
 namespace tine {
@@ -95,6 +96,7 @@ ExitCode Main(int argc, char** argv) {
   AddListCommand(command_line);
   AddTestsCommand(command_line);
   AddHistoryCommand(command_line);
+  AddCoverageCommand(command_line);
   AddDashboardCommand(command_line);
   AddSavedRunCommands(command_line);
   AddBinCommands(command_line);

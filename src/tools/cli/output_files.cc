@@ -133,8 +133,10 @@ class OutputWriter {
   Result<> Stream(fs::path path, const Output& output, BlobSource& blobs) {
     Result<> read;
     const auto fill = [&](std::ostream& file) {
+      std::uint64_t left_bytes = output.contents.size - output.unstored_bytes;
       const Result<> copied = ForEachSavedPiece(output, blobs, [&](ByteView chunk) -> Result<> {
-        if (!(file << AsText(chunk))) return FailWithErrno("cannot write " + path.native());
+        AppendWithHoles(file, chunk, /*is_last=*/(left_bytes -= chunk.size()) == 0);
+        if (!file) return FailWithErrno("cannot write " + path.native());
         return {};
       });
       if (file) read = copied;

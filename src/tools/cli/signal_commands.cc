@@ -72,7 +72,8 @@ std::vector<std::string> Unwatched(const std::array<const OpenTask*, 2>& tasks,
       (each.variable->kind == RtlVariable::Kind::kString && each.variable->words.empty() ? strings : names)
           .insert(each.name);
     for (const ChosenModel& other : tasks[side]->signals->Models()) {
-      if (scope.empty() && other.model != &model) names.insert("the model " + other.model->name);
+      if (scope.empty() && other.model != &model && !other.model->is_block)
+        names.insert("the model " + other.model->name);
     }
   }
   for (const std::string& name : strings) {

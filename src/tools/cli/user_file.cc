@@ -16,6 +16,7 @@
 #include "base/fd.h"
 #include "base/hash.h"
 #include "base/worker_pool.h"
+#include "data/store/holes.h"
 #include "data/store/nameless_file.h"
 
 namespace tine {
@@ -109,7 +110,7 @@ Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
 bool WriteNewFile(const fs::path& path, ByteView bytes) {
   if (access(path.c_str(), F_OK) == 0) return false;
   const Fd file(open(FolderOf(path).c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
-  if (!file || !file.WriteAt(0, bytes)) return false;
+  if (!file || !WriteWithHoles(file, 0, bytes) || ftruncate(file.get(), std::ssize(bytes)) != 0) return false;
   // Or the disk would be idle until the sync at the end. Small files are quicker to write all together.
   if (bytes.size() >= kLeastBytesWrittenEarly) sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   return NameFile(file, path).has_value();
@@ -144,7 +145,20 @@ Result<> WriteUnsyncedUserFile(const fs::path& path, const FillFile& fill) { ret
 Result<> WriteUnsyncedUserFile(const fs::path& path, ByteView bytes) {
   if (WriteNewFile(path, bytes)) return {};
   return WriteUnsyncedUserFile(path, [&](std::ostream& file) -> Result<> {
-    file << AsText(bytes);
+    AppendWithHoles(file, bytes, /*is_last=*/true);
+    return {};
+  });
+}
+
+void AppendWithHoles(std::ostream& file, ByteView bytes, bool is_last) {
+  std::ignore = SplitAtHoles(bytes, [&](std::uint64_t offset, ByteView stretch, bool is_hole) -> Result<> {
+    // A pipe cannot seek. And only a byte at its very end gives a file its size.
+    const std::size_t skipped = stretch.size() - (is_last && offset + stretch.size() == bytes.size() ? 1 : 0);
+    if (is_hole && file.flush() &&
+        file.rdbuf()->pubseekoff(static_cast<std::streamoff>(skipped), std::ios::cur) != -1) {
+      stretch = stretch.subspan(skipped);
+    }
+    file << AsText(stretch);
     return {};
   });
 }

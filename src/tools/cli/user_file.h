@@ -21,7 +21,10 @@ Result<> WriteUserFile(const std::filesystem::path& path, const FillFile& fill);
 // The same for one of many, which are on the disk only after SyncUserFiles.
 Result<> WriteUnsyncedUserFile(const std::filesystem::path& path, const FillFile& fill);
 Result<> WriteUnsyncedUserFile(const std::filesystem::path& path, ByteView bytes);
-// The same for a complete file that has no name. False, and nothing has changed, if it cannot be put there.
+// For a FillFile. Blocks of zeros take no room, where the file allows that. `is_last` if no more will follow.
+void AppendWithHoles(std::ostream& file, ByteView bytes, bool is_last);
+// As WriteUnsyncedUserFile, for a complete file that has no name. False, and nothing has changed, if it cannot be put
+// there.
 bool NameUnsyncedUserFile(const std::filesystem::path& path, const Fd& file);
 // With the folders that they are in, up to `top`.
 Result<> SyncUserFiles(std::span<const std::filesystem::path> paths, const std::filesystem::path& top);

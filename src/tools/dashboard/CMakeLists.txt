@@ -11,7 +11,7 @@ file(GENERATE OUTPUT page_files.inc CONTENT "${entries}")
 
 tine_library(dashboard SOURCES gateway.cc http.cc metrics.cc node_site.cc run_views.cc site.cc test_views.cc waveforms.cc
              LINKS tine_node tine_report tine_signals)
-target_sources(tine_dashboard PRIVATE history_view.cc)
+target_sources(tine_dashboard PRIVATE error_in_log.cc history_view.cc)
 target_include_directories(tine_dashboard PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 tine_test(dashboard SOURCES waveforms_test.cc)
 target_sources(tine_dashboard PRIVATE inquiries.cc)

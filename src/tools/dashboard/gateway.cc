@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/worker_pool.h"
 #include "net/socket.h"
+#include "tools/report/xml_text.h"
 
 namespace tine {
 namespace {
@@ -52,6 +53,21 @@ HttpStream AsHttpStream(const Fd& socket) {
   return {read, write};
 }
 
+// In an outage, a page that loads itself again stands in for the real one. A Refresh header would not do, since for an
+// address such as /#runs it only scrolls.
+HttpResponse WithRetry(std::string_view path, const HttpHandler& handler) {
+  constexpr unsigned kUnavailable = 503;
+  if (path == "/retry.js") {
+    return {.content_type = "text/javascript", .body = "setTimeout(() => location.reload(), 2000);\n"};
+  }
+  HttpResponse response = handler(path);
+  if (path != "/" || response.status != kUnavailable) return response;
+  response.content_type = "text/html; charset=utf-8";
+  response.body = fmt::format(R"(<!DOCTYPE html><title>Tine</title><script src="retry.js"></script><pre>{}</pre>)",
+                              XmlText(response.body));
+  return response;
+}
+
 std::string NewSecret() {
   Bytes random(32);
   CHECK(RAND_bytes(random.data(), static_cast<int>(random.size())) == 1);
@@ -86,7 +102,7 @@ Result<> Gateway::Serve(const HttpHandler& handler, const std::stop_token& stop)
 
 HttpResponse Gateway::Admit(std::string_view path, const HttpHandler& handler) const {
   if (path.size() > prefix_.size() && CRYPTO_memcmp(path.data(), prefix_.data(), prefix_.size()) == 0) {
-    return handler(path.substr(prefix_.size()));
+    return WithRetry(path.substr(prefix_.size()), handler);
   }
   return {.status = 403, .body = "Open the whole address that `tine dashboard` printed.\n"};
 }

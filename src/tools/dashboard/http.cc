@@ -95,7 +95,6 @@ Result<> ServeHttp(HttpStream stream, const HttpHandler& handler) {
   response.set("Content-Security-Policy", kContentPolicy);
   response.set("Referrer-Policy", "no-referrer");
   response.set("X-Content-Type-Options", "nosniff");
-  if (answer.status == 503) response.set("Refresh", "2");  // For a browser that shows it in place of the page.
   response.body() = std::move(answer.body);
   return client.Write(response);
 }

@@ -5,9 +5,11 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "data/store/file_cursor.h"
+#include "execute/task/coverage_sum.h"
 #include "execute/task/test_list.h"
 #include "runs/run/run_id.h"
 #include "runs/run/text_of_task.h"
+#include "tools/dashboard/error_in_log.h"
 #include "tools/dashboard/test_views.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/profile.h"
@@ -137,9 +139,10 @@ Json LogJson(std::string_view name, std::string_view end, std::uint64_t size) {
   return {{"name", name}, {"text", end}, {"bytes", size}, {"whole", end.size() == size}};
 }
 
-// Its text, the files that its list calls `logs`, and others that end in .log.
+// Its text, the files that its list calls `logs`, and others that end in .log. Only the first few have text.
 Json LogsOfTest(const RunRecord& record, const ListedTest& test, const TestSetup& setup, BlobSource& blobs) {
-  constexpr std::size_t kMostLogs = 8;
+  constexpr std::size_t kMostLogs = 1000;
+  constexpr std::size_t kMostWithText = 8;
   std::vector<std::string> globs = {kStdoutLog, kStderrLog};
   for (const std::string& log : setup.logs)
     globs.push_back(boost::replace_all_copy(log, "{seed}", std::to_string(test.seed)));
@@ -153,6 +156,10 @@ Json LogsOfTest(const RunRecord& record, const ListedTest& test, const TestSetup
       const std::string name = file->first.substr(folder.size());
       const bool matches = name == glob || fnmatch(glob.c_str(), name.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
       if (!matches || file->second.size == 0 || !seen.insert(name).second) continue;
+      if (logs.size() >= kMostWithText) {
+        logs.push_back({{"name", name}, {"bytes", file->second.size}});
+        continue;
+      }
       const Result<std::string> end = EndOf(file->second, blobs);
       logs.push_back(end ? LogJson(name, *end, file->second.size)
                          : Json{{"name", name}, {"error", end.error().message}});
@@ -180,6 +187,11 @@ Result<Json> LogsOf(RunService& service, Manifest& manifest, const TaskId& task,
   };
   TRY(ReadText(manifest.record, blobs, add, {}, task));
   return end.empty() ? Json::array() : Json::array({LogJson("text", end, read.size)});
+}
+
+Result<std::string> ClockOf(const JobSpec& job, const TaskId& test, BlobSource& blobs) {
+  const TestList list = TRY(ReadTestList(job, blobs));
+  return test.number() < list.tests.size() ? list.setups[list.tests[test.number()].setup].clock : "";
 }
 
 // For a task that has no name.
@@ -237,7 +249,7 @@ Result<Json> RunView(RunService& service, RunId run) {
   }();
   if (IsFinished(record.status)) TRY(counted);
   if (!counted) view.update({{"failed_tasks", Json()}, {"tests", Json()}, {"why_unknown", counted.error().message}});
-  if (record.status == RunStatus::kAborted && manifest.spec.job.tests) view["first_error"]["debug"] = Json();
+  view["has_coverage"] = record.files.contains(kCoverageSumName);
   view["epoch"] = manifest.epoch;
   if (record.conflict) view["conflict"] = DescribeConflict(*record.conflict);
   if (record.status == RunStatus::kFailed) view["cause"] = record.cause.reason;
@@ -318,6 +330,8 @@ Result<Json> TestView(RunService& service, RunId run, const TaskId& task) {
   if (!IsFinished(manifest.record.status) && is_listed && !test->is_pending) view["verbs"].push_back("logs");
   const Result<Json> logs = LogsOf(service, manifest, task, *blobs);
   view["logs"] = logs ? *logs : Json::array({{{"name", "text"}, {"error", logs.error().message}}});
+  if (is_listed && !test->reason().empty()) OpenAtError(manifest.record, *test, *blobs, view["logs"]);
+  if (is_listed) view["clock"] = TRY(ClockOf(manifest.spec.job, task, *blobs));
   return view;
 }
 

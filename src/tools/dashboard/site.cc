@@ -1,5 +1,6 @@
 #include "tools/dashboard/site.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <filesystem>
 #include <thread>
@@ -50,6 +51,13 @@ Json NodeJson(const SurveyedNode& node) {
   return json;
 }
 
+Result<Json> TaskNamed(RunService& service, RunId run, const std::string& name_in_hex) try {
+  const Manifest manifest = TRY(service.Describe(run));
+  return TRY(FindTask(manifest, *TRY(service.OpenBlobs(manifest)), boost::algorithm::unhex(name_in_hex))).ToString();
+} catch (const boost::algorithm::hex_decode_error&) {
+  return NoSuchPage();
+}
+
 Result<Json> AboutRun(std::span<const std::string> words, RunService& service) {
   const std::optional<RunId> run = ParseRunId(words[1]);
   if (!run) return NoSuchRun(words[1]);
@@ -63,6 +71,7 @@ Result<Json> AboutRun(std::span<const std::string> words, RunService& service) {
   if (words[0] == "steps" || words[0] == "failed-steps") {
     return StepsView(service, *run, words[0] != "steps", std::strtoull(words[2].c_str(), nullptr, 10));
   }
+  if (words[0] == "task") return TaskNamed(service, *run, words[2]);
   const std::optional<TaskId> task = TaskId::Parse(words[2]);
   if (words[0] == "history" && task) return HistoryView(service, *run, task);
   if (words[0] == "verbs" && task) return VerbsView(service, *run, *task);

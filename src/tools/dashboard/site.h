@@ -9,9 +9,10 @@
 //   /api/text/RUN/TASK
 //   /api/test/RUN/TASK
 //   /api/verbs/RUN/TASK
+//   /api/task/RUN/NAME             the id of the test whose name has those bytes, in hexadecimal
 //   /api/wave/RUN/...              only whether the viewer may have it; see waveforms.h
 //
-// `tine dashboard` adds /api/why/RUN/TASK; see inquiries.h.
+// `tine dashboard` adds /api/why/RUN/TASK; see inquiries.h. It adds /api/coverage/ too.
 #pragma once
 
 #include <mutex>

@@ -8,6 +8,7 @@
 #include "tools/report/outcome_text.h"
 #include "tools/report/run_digest.h"
 #include "tools/report/test_text.h"
+#include "tools/report/timeouts.h"
 
 namespace tine {
 namespace {
@@ -28,8 +29,14 @@ std::string ShortReason(const TestCase& test) {
   return reason;
 }
 
-std::string KeyOf(const std::string& verdict, const std::string& signature) {
-  return HashValues("group of tests", verdict, signature).Hex();
+// What sets a group apart, besides its signature.
+std::string KindOf(const TestGroup& group) {
+  return fmt::format("{} {}", ToString(group.verdict),
+                     std::to_underlying(OwnerOfGroup(group.verdict, *group.members.front().run)));
+}
+
+std::string KeyOf(const std::string& kind, const std::string& signature) {
+  return HashValues("group of tests", kind, signature).Hex();
 }
 
 // What ShareKeys needs of a group.
@@ -42,6 +49,7 @@ void AddEvidence(const TestGroup& group, Json& json) {
     forms.insert(EvidenceIn(FirstErrorOf(*member.test)));
     if (forms.size() > kMostForms) forms.erase(std::prev(forms.end()));
   }
+  json["kind"] = KindOf(group);
   json["signature"] = group.signature;
   json["evidence"] = forms;
 }
@@ -57,9 +65,11 @@ Json GroupsJson(std::span<const TestGroup> groups) {
                        {"verb", test->verb_to_look()},
                        {"seed", test->seed ? Json(*test->seed) : Json()},
                        {"new", test->is_new()}});
+      // As text, since it may be too large for a number of the page's.
+      if (const auto time = SimulatedTimeOf(*test)) tests.back()["simulated_time"] = std::to_string(*time);
     }
     list.push_back({{"verdict", ToString(group.verdict)},
-                    {"key", KeyOf(std::string(ToString(group.verdict)), group.signature)},
+                    {"key", KeyOf(KindOf(group), group.signature)},
                     {"reason", ShortReason(*group.members.front().test)},
                     {"count", group.members.size()},
                     {"new_count", group.new_count},
@@ -82,14 +92,17 @@ Json FailuresJson(const RunTests& run) {
   for (const TestGroup& group : groups) {
     if (words.size() < kMostBytesOfReasons) words += ShortReason(*group.members.front().test) + "\n";
   }
+  std::string names = "\n";
+  const auto has_room = [&] { return words.size() + names.size() < kMostBytesOfReasons; };
   for (const TestCase& test : run.tests) {
-    if (!test.is_green() && words.size() < kMostBytesOfReasons) words += test.label() + "\n";
+    if (!test.is_green() && has_room()) names += test.label() + "\n";
   }
   Json list = GroupsJson(groups);
   for (std::size_t i = 0; i < list.size(); ++i) AddEvidence(groups[i], list[i]);
   return {{"groups", std::move(list)},
           {"words", words},
-          {"has_all_words", words.size() < kMostBytesOfReasons},
+          {"names", names},
+          {"has_all_words", has_room()},
           {"waivers", WaiversJson(run.tests)}};
 }
 
@@ -185,7 +198,8 @@ void ShareKeys(Json& ended, Json& running) {
   }
   for (Json* group : groups) {
     (*group)["key"] =
-        KeyOf(group->at("verdict").get<std::string>(), signatures.Of(group->at("signature").get<std::string>()));
+        KeyOf(group->at("kind").get<std::string>(), signatures.Of(group->at("signature").get<std::string>()));
+    group->erase("kind");
     group->erase("signature");
     group->erase("evidence");
   }
@@ -215,7 +229,7 @@ Json NightOfTests::ViewRunning(RunService& service, std::span<const RunSummary> 
       known = Json();
     }
     if (bytes += Dump(known).size(); bytes > kMostBytesOfNight && !known.is_null()) {
-      known.update({{"groups", Json()}, {"words", ""}});
+      known.update({{"groups", Json()}, {"words", ""}, {"names", ""}});
     }
     view[ToString(id)] = known;
   }

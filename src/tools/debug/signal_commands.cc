@@ -72,12 +72,12 @@ Result<std::string> SignalCommands::TellPlace(Debuggee& debuggee, std::string_vi
   }
   if (signal.variable->kind == RtlVariable::Kind::kString)
     return Fail(ErrorKind::kBadInput, "{}: a string cannot be watched", name);
-  abi::Address root = 0;
+  abi::Address address = 0;
   TRY(debuggee.Sample({}, /*asks_time=*/false, [&](const HaltedTask& task) -> Result<> {
-    root = TRY(task.RootOf(*model.model, model.index));
+    address = TRY(task.AddressIn(*model.model, model.index, signal.offset));
     return {};
   }));
-  return fmt::format("{:#x} {}", root + signal.offset, signal.size_bytes);
+  return fmt::format("{:#x} {}", address, signal.size_bytes);
 }
 
 Result<DebugMoment> SignalCommands::FindTime(std::string_view text, const std::stop_token& stop) {

@@ -7,6 +7,7 @@
 #include "tools/report/morning.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/test_groups.h"
+#include "tools/report/timeouts.h"
 
 namespace tine {
 namespace {
@@ -130,6 +131,7 @@ Json TestJson(const TestCase& test) {
                {"cpu_seconds", test.cpu_time ? Json(*test.cpu_time / Seconds(1)) : Json()}};
   if (test.waived) json["waiver"] = test.waived->reason;
   if (!test.unneeded_waiver.empty()) json["unneeded_waiver"] = test.unneeded_waiver;
+  if (const auto time = SimulatedTimeOf(test)) json["simulated_time"] = *time;
   if (test.is_repeat) json["repeat"] = true;
   return json;
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "execute/task/time_of_timeout.h"
+
 namespace tine {
 namespace {
 
@@ -79,8 +81,10 @@ std::string Masked(const std::string& reason, std::string_view for_names) {
   // Verilog pads numbers to their greatest width.
   static const RE2 kPadded(R"(([ =@(\[]) +#)", RE2::Latin1);
   std::string signature;
+  // An earlier release's timeouts lack their time.
   Split(
-      reason, kSourceLine, [&](std::string_view line) { signature += line; },
+      reason.starts_with("timeout:") ? reason.substr(0, reason.find(kBeforeTimeOfTimeout)) : reason, kSourceLine,
+      [&](std::string_view line) { signature += line; },
       [&](std::string_view rest) { signature += WithoutNumbers(rest, for_names); });
   RE2::GlobalReplace(&signature, kAnnounced, R"(\1\2\3#)");
   RE2::GlobalReplace(&signature, kCompound, "#");

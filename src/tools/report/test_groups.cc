@@ -8,6 +8,7 @@
 #include "runs/run/replay_name.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/run_digest.h"
+#include "tools/report/timeouts.h"
 
 namespace tine {
 namespace {
@@ -178,11 +179,12 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
 std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
   Signatures signatures;
   for (const RunTests& run : runs) AddFirstErrors(run.tests, signatures);
-  std::map<std::pair<TestVerdict, std::string>, std::vector<TestGroup::Member>> alike;
+  std::map<std::tuple<TestVerdict, std::string, JobKey>, std::vector<TestGroup::Member>> alike;
   for (const auto& [run, tests, time_left] : runs) {
     for (const TestCase& test : tests) {
       if (!test.failure || test.task.is_root()) continue;
-      alike[{test.verdict(), signatures.Of(FirstErrorOf(test))}].push_back({&run, &test});
+      alike[{test.verdict(), signatures.Of(FirstErrorOf(test)), OwnerOfGroup(test.verdict(), run)}].push_back(
+          {&run, &test});
     }
   }
   std::vector<TestGroup> groups;
@@ -193,11 +195,13 @@ std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
       return std::tuple(!one.test->is_new(), one.run, one.test->task.number());
     });
     using enum Novelty;
-    groups.push_back({key.first, key.second, std::move(members), counts[kNewTest] + counts[kNewError],
+    groups.push_back({std::get<TestVerdict>(key), std::get<std::string>(key), std::move(members),
+                      counts[kNewTest] + counts[kNewError],
                       counts[kNewError] > 0 && counts[kNewTest] + counts[kOld] == 0});
   }
   std::ranges::sort(groups, std::greater(), [](const TestGroup& group) {
-    return std::tuple(group.is_new_error, group.members.size(), std::string_view(group.signature));
+    return std::tuple(group.is_new_error, group.members.size(), std::string_view(group.signature),
+                      group.members.front().run);
   });
   return groups;
 }

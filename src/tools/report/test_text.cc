@@ -6,6 +6,7 @@
 #include "net/deadline.h"
 #include "tools/report/live_tests.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/timeouts.h"
 
 namespace tine {
 namespace {
@@ -57,6 +58,7 @@ std::string DescribeMember(const TestGroup::Member& member, std::string_view clu
   if (!whose.empty()) notes.push_back(OneLine(whose));
   if (test.label() != test.task_word()) notes.push_back(OneLine(test.label()));
   if (test.seed) notes.push_back(fmt::format("seed {}", *test.seed));
+  if (const auto time = SimulatedTimeOf(test)) notes.push_back(fmt::format("at time {}", *time));
   if (test.is_new()) notes.emplace_back("new");
   const char* verb = !IsFinished(member.run->status) ? "logs" : test.is_left_over ? test.verb_to_look() : "replay";
   const std::string command =

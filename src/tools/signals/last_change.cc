@@ -110,9 +110,10 @@ Result<> FindStore(TaskTimeline& timeline, const ChosenModel& model, const Signa
         task.why == Halt::Why::kNear || (task.why == Halt::Why::kStart && task.evaluations_ended() >= before);
     if (task.why == Halt::Why::kStart) address.reset();
     if (is_due && !address) {
-      const Result<abi::Address> base = model.model == nullptr ? 0 : task.RootOf(*model.model, model.index);
-      if (!base || !task.memory(*base + signal.offset + bit / 8, {&byte, 1})) return {};
-      address = *base + signal.offset + bit / 8;
+      const Result<abi::Address> first =
+          model.model == nullptr ? signal.offset : task.AddressIn(*model.model, model.index, signal.offset);
+      if (!first || !task.memory(*first + bit / 8, {&byte, 1})) return {};
+      address = *first + bit / 8;
       task.tracer.SetWatches({{{*address, *address + 1}}});
     }
     if (task.why != Halt::Why::kStore || !address) return {};

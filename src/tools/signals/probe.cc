@@ -107,6 +107,11 @@ Result<> SignalProbe::Watch(const Watched& watched) {
     shared_->model_pointer = symbols_.simulation + offsetof(abi::Simulation, instances) +
                              watched.model_index * sizeof(abi::Simulation::Instances);
     shared_->root_pointer_offset = watched.model->root_pointer_offset;
+    std::vector<probe::Block> blocks;
+    for (const PlacedBlock& block : watched.model->placed) {
+      blocks.push_back({block.handle_offset, block.root_pointer_offset, 0});
+    }
+    TRY(Place(blocks, shared_->blocks));
     if (watched.needs_trace || !watched.assembled.empty())
       trace_values_ = TRY(Allocate(watched.model->trace.values_bytes, shared_->trace_values));
     TRY(PreparePieces(watched));

@@ -203,6 +203,15 @@ Result<abi::Address> HaltedTask::RootOf(const RtlModel& model, std::size_t model
   return ReadWord(object + model.root_pointer_offset, memory);
 }
 
+Result<abi::Address> HaltedTask::AddressIn(const RtlModel& model, std::size_t model_index, std::uint64_t offset) const {
+  if (abi::BlockOf(offset) == 0) return TRY(RootOf(model, model_index)) + offset;
+  const PlacedBlock& block = model.placed[abi::BlockOf(offset) - 1];
+  const abi::Address object = TRY(ReadWord(TRY(AddressIn(model, model_index, block.handle_offset)), memory));
+  if (object == 0)
+    return Fail(ErrorKind::kBadInput, "at that time the task has not made its {}", Printable(block.model));
+  return TRY(ReadWord(object + block.root_pointer_offset, memory)) + abi::WithinBlock(offset);
+}
+
 Result<Halt> ReplayWithProbe(PastTask& task, const PastTask::Start& start, const SignalProbe::Symbols& symbols,
                              const ReplayPlan& plan, const std::stop_token& stop) {
   ProbedReplay replay(symbols, plan);

@@ -44,6 +44,8 @@ struct HaltedTask : Halt {
 
   // kBadInput if it has no such model now.
   Result<abi::Address> RootOf(const RtlModel& model, std::size_t model_index) const;
+  // Of a variable's offset, which may be in one of its blocks.
+  Result<abi::Address> AddressIn(const RtlModel& model, std::size_t model_index, std::uint64_t offset) const;
 };
 
 struct ReplayPlan {

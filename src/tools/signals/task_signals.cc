@@ -39,7 +39,10 @@ const StackFrame* OwnFrameOf(std::span<const StackFrame> frames) {
 bool IsStoredByRtl(const LastChange& change, const RtlModel& model) {
   const StackFrame* own = OwnFrameOf(change.store);
   if (own == nullptr) return change.is_in_evaluation;
-  return std::filesystem::path(own->path).filename().native().starts_with(model.name + "_");
+  const auto is_of = [file = std::filesystem::path(own->path).filename().native()](const std::string& name) {
+    return file.starts_with(name + "_");
+  };
+  return is_of(model.name) || std::ranges::any_of(model.placed, is_of, &PlacedBlock::model);
 }
 
 std::string DescribeStore(std::span<const StackFrame> frames) {
@@ -76,7 +79,7 @@ Result<> CheckWasThere(TaskTimeline& timeline, const Places& places, std::string
 }  // namespace
 
 Result<std::string> ReadSignal(const HaltedTask& task, const ChosenModel& model, const Signal& signal, bool is_raw) {
-  const abi::Address address = TRY(task.RootOf(*model.model, model.index)) + signal.offset;
+  const abi::Address address = TRY(task.AddressIn(*model.model, model.index, signal.offset));
   if (signal.variable->kind == RtlVariable::Kind::kString) {  // libstdc++'s starts with a pointer and a length.
     const Bytes text = TRY(ReadRange(TRY(ReadWord(address, task.memory)),
                                      TRY(ReadWord(address + sizeof address, task.memory)), task.memory));
@@ -101,6 +104,10 @@ std::vector<ChosenModel> TaskSignals::Models() const {
 Result<ChosenModel> TaskSignals::Choose(const std::vector<ChosenModel>& models, std::string_view name,
                                         const When& when) {
   if (models.size() == 1) return models[0];
+  // A block goes by its own module's name only where that can mean nothing else.
+  std::vector<ChosenModel> outermost = models;
+  if (std::erase_if(outermost, [](const ChosenModel& each) { return each.model->is_block; }) > 0 && !outermost.empty())
+    return Choose(outermost, name, when);
   if (models.empty()) {
     if (!design_) return std::unexpected(design_.error());
     if (design_->models.empty())

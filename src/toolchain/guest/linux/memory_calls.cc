@@ -12,6 +12,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mapped_pages.h"
@@ -125,6 +126,7 @@ long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int 
   if ((flags & MAP_ANONYMOUS) == 0) {
     const OpenFile* open = FileOf(descriptor);
     if (open == nullptr) return -EBADF;
+    if (mapping.shared) CopyBeforeWriting(*open);
     mapping.file = open->file();
     mapping.opened = open->opened();
     mapping.may_write = !mapping.shared || (open->flags() & O_ACCMODE) == O_RDWR;

@@ -15,6 +15,7 @@
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/kept_readers.h"
 #include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/named_pipes.h"
 #include "toolchain/guest/linux/pipes.h"
@@ -134,6 +135,7 @@ long OpenFile::ReadAt(std::uint64_t offset, std::span<char> bytes) const {
 }
 
 long OpenFile::Write(std::span<const char> bytes) {
+  if (!bytes.empty()) CopyBeforeWriting(*this);
   if (file_.kind != FileKind::kStored || !can_write()) return WriteAt(0, bytes);
   const bool appends = (flags_ & O_APPEND) != 0;
   if (!appends || !file_.is_output()) CheckHasPosition();  // What a child wrote to a scratch file is gone.
@@ -153,6 +155,7 @@ long OpenFile::Write(std::span<const char> bytes) {
 
 long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const {
   if (!can_write()) return -EBADF;
+  if (!bytes.empty()) CopyBeforeWriting(*this);
   SpendOnBytes(bytes.size());
   const UncountedWork paid_for;
   if ((flags_ & O_APPEND) != 0) offset = file_.Size();  // Even for pwrite, as on Linux.
@@ -194,6 +197,9 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
 }
 
 long OpenFile::Resize(std::int64_t size_bytes) const {
+  // As a model gives its image the size that it has.
+  if (file_.kind == FileKind::kInput && can_write() && std::cmp_equal(size_bytes, file_.Size())) return 0;
+  if (size_bytes >= 0) CopyBeforeWriting(*this, size_bytes);
   if (file_.kind != FileKind::kStored || !can_write() || size_bytes < 0) return -EINVAL;
   TellOfWrite(file_.path, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kUpdate);
   ResizeFile(StoredNameOf(file_.path), size_bytes);

@@ -12,6 +12,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/identity.h"
@@ -79,7 +80,8 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
   if (IsTerminal(file)) return OpenTerminal(file, flags);
   if (IsNamedPipe(file)) return OpenNamedPipe(file, flags);
   CheckIsOrdinary(file);
-  if (writing) CopyIfInput(file, truncating ? 0 : UINT64_MAX, /*only_appends=*/(flags & O_APPEND) != 0);
+  if (writing && !IsCopiedOnWrite(file, flags))
+    CopyIfInput(file, truncating ? 0 : UINT64_MAX, /*only_appends=*/(flags & O_APPEND) != 0);
   if (truncating && file.kind == FileKind::kStored) OpenFile(file, O_WRONLY).Resize(0);
   OpenFile open(std::move(file), flags);
   open.NotePlaced();

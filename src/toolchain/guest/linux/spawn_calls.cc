@@ -13,6 +13,7 @@
 
 #include "abi/tools.h"
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/forked_paths.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/paths.h"
@@ -96,6 +97,7 @@ long StartNotedTool(const char* call) {
 }
 
 [[gnu::noinline]] long Fork(const char* call) {
+  CopyAllOpenForWriting();
   SendText();
   ForgetStoredFiles();
   TheNote().paths.Clear();

@@ -26,6 +26,13 @@ export async function get(path, signal) {
   return parse(await getText(path, signal));
 }
 
+// `word` is a task's id, or a test's name.
+export async function findTask(run, word, signal) {
+  if (/^0(\.\d+)*$/.test(word)) return word;
+  const hex = [...new TextEncoder().encode(word)].map((byte) => byte.toString(16).padStart(2, '0')).join('');
+  return get(`task/${run}/${hex}`, signal);
+}
+
 // With a message, all that the page shows is marked as being of the time `asOf`.
 export function showTrouble(message, asOf) {
   const age = asOf ? `\nWhat is shown is as of ${asOf.toLocaleString()}.` : '';

@@ -23,6 +23,11 @@ export function bytes(size) {
 
 export const labelsOf = (run) => Object.entries(run.labels ?? {}).map(([name, value]) => `${name}=${value}`).join(' ');
 
+// Rounded down, so that 100% means all.
+export const percent = (rate) => (rate === null ? '' : `${Math.floor(1000 * rate + 1e-9) / 10}%`);
+
+export const nightOf = (run) => run.night ?? moment(run.submitted);
+
 export const momentIn = (seconds) => moment(Date.now() + 1000 * seconds);
 
 export function moment(iso) {

@@ -1,17 +1,13 @@
 // A job's history, or one test's: its runs from night to night, and since when its tests have failed.
 
-import {poll} from './api.js';
-import {count, counted, duration, labelsOf, moment} from './format.js';
+import {get, poll} from './api.js';
+import {count, counted, duration, labelsOf, nightOf, percent} from './format.js';
 import {PagedTable, badge, fill, h, meter, runLink, tile, titled} from './parts.js';
 
 const COUNTED = ['passed', 'failed', 'timeout', 'waived', 'unfinished'];
+const NIGHTS_IN_BRIEF = 14;
 
-// Rounded down, so that 100% means all.
-const percent = (rate) => (rate === null ? '' : `${Math.floor(1000 * rate + 1e-9) / 10}%`);
-
-const when = (run) => run.night ?? moment(run.submitted);
-
-const runWithLabels = (run) => run && [when(run), ' ', runLink(run), ' ', h('span.faint', labelsOf(run))];
+const runWithLabels = (run) => run && [nightOf(run), ' ', runLink(run), ' ', h('span.faint', labelsOf(run))];
 
 const FAILING_COLUMNS = [
   ['Test', (streak) => h('span.mono', titled(streak.test)), 'name'],
@@ -25,7 +21,7 @@ const FAILING_COLUMNS = [
 function runColumns(isOfTest) {
   const seconds = (run) => (isOfTest ? run.cpu_seconds : run.wall_seconds);
   return [
-    ['Night', (run) => titled(when(run)), 'name'],
+    ['Night', (run) => titled(nightOf(run)), 'name'],
     ['Run', runLink],
     ['Verdict', (run) => badge(run.verdict)],
     ['Passed', (run) => (run.tests === null ? badge('unknown') : run.tests > 0 && `${count(run.passed)} of ${count(run.tests)}`), 'number'],
@@ -35,6 +31,24 @@ function runColumns(isOfTest) {
     ['Labels', (run) => titled(labelsOf(run)), 'name'],
     ['Error', (run) => h('code', titled(run.error ?? '')), 'wide'],
   ];
+}
+
+// Since when a test has failed, and its verdict on each of the last nights. It fills itself in.
+export function historyInBrief(run, task, signal) {
+  const element = h('div.stack.brief');
+  const night = (past) => h('a', {href: `#run/${past.run}`}, badge(past.verdict, `${nightOf(past)}: ${past.verdict}`));
+  const show = ({test, runs, failing: [streak], is_whole}) => fill(
+    element,
+    streak && h(
+      'p',
+      h('b', `Failing since ${is_whole || streak.not_in ? '' : 'at least '}`),
+      runWithLabels(streak.since),
+      streak.not_in && [', but not in ', ...runWithLabels(streak.not_in)],
+    ),
+    h('div.row', h('a.mono', {href: `#history/${run}/${task}`}, test), runs.slice(-NIGHTS_IN_BRIEF).map(night)),
+  );
+  get(`history/${run}/${task}`, signal).then(show, (error) => fill(element, h('p.faint', `No history: ${error.message}`)));
+  return element;
 }
 
 export function showHistory(main, signal, run, task) {

@@ -1,7 +1,8 @@
-// Shows the view that the address names: #runs, #nodes, #run/ID, #run/ID/TASK, #test/ID/TASK, #history/ID or
-// #history/ID/TASK.
+// Shows the view that the address names: #runs, #nodes, #run/ID, #run/ID/TASK, #test/ID/TASK, #history/ID,
+// #history/ID/TASK, #coverage/ID or #coverage/ID/night. A TASK is an id, or a test's name.
 
-import {get, pause, showTrouble} from './api.js';
+import {findTask, get, pause, showTrouble} from './api.js';
+import {showCoverage} from './coverage.js';
 import {showHistory} from './history.js';
 import {showNodes} from './nodes.js';
 import {showRun} from './run.js';
@@ -10,17 +11,26 @@ import {showTest} from './test.js';
 
 let leaving = new AbortController();
 
-function route() {
+const VIEWS = {run: showRun, test: showTest, history: showHistory, coverage: showCoverage, '#nodes': showNodes, '#runs': showRuns};
+
+async function route() {
   leaving.abort();
   leaving = new AbortController();
   showTrouble('');
   const main = document.querySelector('main');
-  const [, view, run, task] = location.hash.match(/^#(run|test|history)\/(\w+)(?:\/([\d.]+))?$/) ?? [];
+  const {signal} = leaving;
+  const [, view, run, word] = location.hash.match(/^#(run|test|history|coverage)\/(\w+)(?:\/(.+))?$/) ?? [];
   const tab = location.hash === '#nodes' ? '#nodes' : '#runs';
   for (const link of document.querySelectorAll('nav a')) link.ariaCurrent = link.hash === tab ? 'page' : null;
   document.title = run ? `${run} - Tine` : 'Tine';
-  const views = {run: showRun, test: showTest, history: showHistory, '#nodes': showNodes, '#runs': showRuns};
-  views[view ?? tab](main, leaving.signal, run, task);
+  try {
+    const task = word && view !== 'coverage' ? await findTask(run, decodeURIComponent(word), signal) : word;
+    if (!signal.aborted) VIEWS[view ?? tab](main, signal, run, task);
+  } catch (error) {
+    if (signal.aborted) return;
+    main.replaceChildren();
+    showTrouble(error.message);
+  }
 }
 
 addEventListener('hashchange', route);

@@ -4,7 +4,7 @@ import {count, counted, duration} from './format.js';
 import {command, h, styled, table} from './parts.js';
 
 const USES = [
-  {key: 'program', label: "The program's own work", colour: '--ok'},
+  {key: 'program', label: "The program's own work", colour: '--accent'},
   {key: 'paging', label: 'Paging', colour: '--retry'},
   {key: 'merging', label: 'Merging', colour: '--backup'},
   {key: 'overhead', label: 'Starting tasks, calls', colour: '--running'},

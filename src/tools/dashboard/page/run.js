@@ -40,7 +40,12 @@ function heading(run) {
   ];
   return [
     h('div.row', h('h1', run.name), badge(run.status), h('code.faint.rest', run.arguments.join(' ').slice(0, 200))),
-    h('p.faint', `${facts.filter(Boolean).join(' · ')} · `, h('a', {href: `#history/${run.run}`}, 'history')),
+    h(
+      'p.faint',
+      `${facts.filter(Boolean).join(' · ')} · `,
+      h('a', {href: `#history/${run.run}`}, 'history'),
+      run.has_coverage && [' · ', h('a', {href: `#coverage/${run.run}`}, 'coverage')],
+    ),
   ];
 }
 
@@ -180,7 +185,7 @@ export function showRun(main, signal, id, firstPick) {
   const nameOf = (task) => findTest(task)?.name ?? `task ${task}`;
   const plot = new Plot(pick, nameOf, signal);
   const link = (test) => testLink(id, test);
-  const [failedTests, testsCard] = [new FailedTests(link), new TestsCard(link)];
+  const [failedTests, testsCard] = [new FailedTests(link), new TestsCard(link, id)];
   const taskCard = new TaskCard(id);
   const steps = new StepsCard(id, pick);
   const body = [top, tiles, news, ...[failedTests, testsCard, plot, taskCard].map((card) => card.element), profile, steps.element];

@@ -1,7 +1,9 @@
 // One test, or any other task: its error, the commands that debug it, its waveform, and the ends of its logs.
 
 import {poll} from './api.js';
-import {bytes, duration, moment} from './format.js';
+import {duration, moment} from './format.js';
+import {historyInBrief} from './history.js';
+import {logsCard} from './log_card.js';
 import {badge, command, fill, h, runLink} from './parts.js';
 import {WaveCard} from './wave_card.js';
 import {whyCard} from './why_card.js';
@@ -38,24 +40,16 @@ function outcome(test) {
   );
 }
 
-function logsCard({logs, reason, verbs, has_run_ended}) {
-  const [body, size] = [h('div'), h('span.faint.rest')];
-  const show = (log) => {
-    tabs.forEach((tab, i) => (tab.ariaPressed = logs[i] === log));
-    fill(size, log.whole === false && `The end of its ${bytes(log.bytes)}.`);
-    fill(body, log.error ? h('p.faint', log.error) : h('div.text.end', h('pre', log.text)));
-  };
-  const tabs = logs.map((log) => h('button.mono', {onclick: () => show(log)}, log.name));
-  fill(body, h('p.faint', has_run_ended || verbs.includes('logs') ? 'The run has no text of it.' : 'None of its text has come yet.'));
-  if (logs.length > 0) show(logs.find((log) => reason?.includes(log.name)) ?? logs[0]);
-  return h('section.card', {id: 'log'}, h('div.row', h('h2', 'Log'), size, tabs), body);
+function pastOf(test, signal) {
+  const hasPast = test.has_run_ended && test.name !== test.task && ['failed', 'timeout', 'waived'].includes(test.verdict);
+  return hasPast && h('section.card', {id: 'past'}, historyInBrief(test.run.run, test.task, signal));
 }
 
 export function showTest(main, signal, run, task = '0') {
   fill(main, h('p.faint', `Looking for task ${task} of run ${run}.`));
   poll(`test/${run}/${task}`, signal, (test) => {
     document.title = `${test.name} - Tine`;
-    fill(main, h('div', heading(test)), outcome(test), whyCard(test, signal), logsCard(test), new WaveCard(test, signal).element);
+    fill(main, h('div', heading(test)), outcome(test), pastOf(test, signal), whyCard(test, signal), logsCard(test), new WaveCard(test, signal).element);
     return test.has_run_ended;
   });
 }

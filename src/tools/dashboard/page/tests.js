@@ -73,7 +73,7 @@ export class FailedTests {
   constructor(link, runColumns = []) {
     this.namesJobs = runColumns.length > 0;
     this.columns = [
-      ['Test', (test) => [link(test), ' ', newBadge(test)], 'wide'],
+      ['Test', (test) => [link(test), ' ', newBadge(test), test.simulated_time && h('span.faint', ` at time ${count(BigInt(test.simulated_time))}`)], 'wide'],
       ...runColumns.map(([heading, show, kind]) => [heading, (test) => show(test.run), kind]),
       ['Seed', (test) => test.seed, 'number'],
       ['Debug', (test) => command(`tine ${isActive(test.run) ? 'logs' : test.verb} ${test.run.run} --task ${test.word}`)],
@@ -98,11 +98,19 @@ export function waiversCard(runs, namesJobs) {
   return lines.length > 0 && h('section.card', {id: 'waivers'}, h('h2', 'Waivers'), lines.slice(0, MOST_GROUPS), rest);
 }
 
+// By run. They outlast a visit to a test.
+const searches = new Map();
+
 export class TestsCard {
   #tests = [];
-  #search = h('input', {type: 'search', placeholder: 'Name, seed, verdict or error', oninput: () => this.show()});
+  #search = h('input', {type: 'search', placeholder: 'Name, seed, verdict or error'});
 
-  constructor(link) {
+  constructor(link, run) {
+    this.#search.value = searches.get(run) ?? '';
+    this.#search.oninput = () => {
+      searches.set(run, this.#search.value);
+      this.show(this.#tests, 0);
+    };
     this.table = new PagedTable([
       ['Test', link, 'name'],
       ['Verdict', (test) => [badge(test.verdict), ' ', newBadge(test)]],
@@ -114,11 +122,13 @@ export class TestsCard {
     this.element = h('section.card', {id: 'tests', hidden: true}, title, this.table.element);
   }
 
-  show(tests = this.#tests) {
+  show(tests, skip) {
     this.#tests = tests;
     this.element.hidden = tests.length === 0;
     const wanted = this.#search.value.toLowerCase();
     const words = (test) => `${test.name} ${test.seed} ${test.verdict} ${test.reason}`.toLowerCase();
-    this.table.show(tests.filter((test) => words(test).includes(wanted)));
+    const isExact = (test) => test.name.toLowerCase() === wanted;
+    const found = tests.filter((test) => words(test).includes(wanted));
+    this.table.show([...found.filter(isExact), ...found.filter((test) => !isExact(test))], skip);
   }
 }

@@ -77,17 +77,25 @@ export class WaveCard {
       if (signal.aborted) return;
       // As for a bench that never advances its time.
       if (error.message.includes('--evaluations') && !this.#evaluations.checked) return this.#evaluations.click();
+      if (error.message.includes('give a time')) return this.#askForTime();
       const instead = error.message.includes('`tine wave` has no such limit') && this.#waveCommand();
       const again = h('button', {onclick: () => this.#load()}, to === 'end' ? 'Try again' : 'Back to the end');
       fill(this.#body, h('p', `There is no waveform: ${error.message.trim()}`), h('div.row', again, instead));
     }
   }
 
+  // A test that never ended has no last cycles.
+  #askForTime() {
+    this.#time.value = '';
+    const label = h('label', 'It did not end in the run, and may never. Replay the cycles up to time ', this.#time);
+    fill(this.#body, h('div.row', label));
+  }
+
   #present(data, selected, signal) {
     this.#data = data;
     const plot = (this.#plot = new WavePlot(data, () => this.#showCursor(), signal));
     const button = (label, title, onclick) => h('button', {title, onclick}, label);
-    const unit = this.#evaluations.checked ? 'evaluations' : `steps of ${stepOfTime(data.exponent)}`;
+    const unit = this.#evaluations.checked ? 'evaluations' : this.test.clock ? `cycles of ${this.test.clock}` : `steps of ${stepOfTime(data.exponent)}`;
     fill(this.#note, `From ${count(data.from)} to ${count(data.timeAt(data.length))}, in ${unit}. Values are in hexadecimal.`);
     fill(this.#trouble, data.message);
     const tools = h(
@@ -108,6 +116,7 @@ export class WaveCard {
   }
 
   #goTo(time) {
+    if (!this.#plot) return void this.#load(time);
     const offset = Number(time - this.#data.from);
     const hasMore = this.#to !== 'end' || this.#data.message.includes('it went on after that');
     if (offset < 0 || (offset > this.#data.length && hasMore)) this.#load(time);

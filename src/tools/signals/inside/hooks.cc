@@ -126,9 +126,9 @@ template <auto kDifferences = Differences>
   Word number = 0;
   const bool logs_all = !has_sampled;
   for (const Span span : shared.spans) {
-    const Word* now = &At(span.offset + (span.base == Span::Base::kRoot    ? root
-                                         : span.base == Span::Base::kTrace ? shared.trace_values
-                                                                           : 0));
+    const Word* now = &At(span.base == Span::Base::kRoot    ? AddressIn(root, shared.blocks, span.offset)
+                          : span.base == Span::Base::kTrace ? shared.trace_values + span.offset
+                                                            : span.offset);
     Word* const copy = shared.copies.begin() + number;
     for (Word done = 0; done < span.words; done += kWordsAtOnce) {
       const Word count = span.words - done < kWordsAtOnce ? span.words - done : kWordsAtOnce;
@@ -155,11 +155,16 @@ void Sample(Word evaluation) {
     if (At(shared.model_pointer) == 0) return;
     root = At(At(shared.model_pointer) + shared.root_pointer_offset);
   }
+  for (Block& block : shared.blocks) {
+    const abi::Address object = At(AddressIn(root, shared.blocks, block.handle_offset));
+    if (object == 0) return;  // The first evaluation makes them.
+    block.root = At(object + block.root_pointer_offset);
+  }
   if (shared.trace_functions.count != 0) Trace(root);
   Assemble(root);
   if (shared.condition.count != 0) {
-    const bool holds =
-        evaluation >= shared.orders.sample_from_evaluation && Holds(shared.condition, root, shared.trace_values);
+    const bool holds = evaluation >= shared.orders.sample_from_evaluation &&
+                       Holds(shared.condition, root, shared.blocks, shared.trace_values);
     // After its last evaluation, the bench may have changed the inputs.
     if (holds && evaluation == Simulation().evaluations) shared.matches.latest = {evaluation, shared.time};
   } else if (shared.copies.count < kFewestWordsForVectors) {

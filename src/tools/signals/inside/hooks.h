@@ -1,6 +1,7 @@
 // What the probe, inside a sandbox, shares with the command that put it there. See ../probe.h.
 #pragma once
 
+#include "abi/block_offset.h"
 #include "abi/simulator.h"
 #include "execute/sandbox/control.h"
 #include "tools/signals/inside/condition.h"
@@ -35,6 +36,13 @@ struct Piece {
   std::uint64_t to_bit;
 };
 
+// As a PlacedBlock.
+struct Block {
+  std::uint64_t handle_offset;
+  std::uint64_t root_pointer_offset;
+  abi::Address root;  // At this sample.
+};
+
 // In the log, each is followed by its changes: a word's number, and then its value.
 struct Record {
   std::uint64_t evaluation;
@@ -50,6 +58,12 @@ struct List {
   T* begin() const { return reinterpret_cast<T*>(address); }
   T* end() const { return begin() + count; }
 };
+
+// Only inside.
+inline abi::Address AddressIn(abi::Address root, List<Block> blocks, std::uint64_t offset) {
+  const std::uint64_t block = abi::BlockOf(offset);
+  return block == 0 ? root + offset : blocks.begin()[block - 1].root + abi::WithinBlock(offset);
+}
 
 // When to stop, and when to sample. The time of the next evaluation is not known as one ends. So one counts as *near*
 // a time if that may be its last before then, going by the longest of the latest steps of time.
@@ -90,6 +104,7 @@ struct Shared {
   // What is sampled.
   abi::Address model_pointer = 0;  // If it is in a model.
   std::uint64_t root_pointer_offset = 0;
+  List<Block> blocks;
   List<Span> spans;
   List<std::uint64_t> copies;
   List<Operation> condition;

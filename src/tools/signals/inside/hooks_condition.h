@@ -6,8 +6,7 @@
 namespace tine::probe {
 
 // It touches no aligned word that has none of them.
-inline std::uint64_t BitsAt(abi::Address base, const Operation& load) {
-  const abi::Address address = base + load.number;
+inline std::uint64_t BitsAt(abi::Address address, const Operation& load) {
   const auto* words = reinterpret_cast<const std::uint64_t*>(address / 8 * 8);  // NOLINT(performance-no-int-to-ptr)
   const std::uint64_t shift = (address % 8 * 8) + load.first_bit;
   const std::uint64_t rest = shift + load.bits > 64 ? words[1] << (64 - shift) : 0;
@@ -60,7 +59,7 @@ inline std::uint64_t Combine(Operation::Kind kind, std::uint64_t left, std::uint
   }
 }
 
-inline bool Holds(List<Operation> condition, abi::Address root, abi::Address trace_values) {
+inline bool Holds(List<Operation> condition, abi::Address root, List<Block> blocks, abi::Address trace_values) {
   using enum Operation::Kind;
   std::uint64_t stack[kMostOperations];  // NOLINT(modernize-avoid-c-arrays)
   std::uint64_t depth = 0;
@@ -69,7 +68,8 @@ inline bool Holds(List<Operation> condition, abi::Address root, abi::Address tra
     if (operation.kind <= kTraced) {
       stack[depth++] = top;
       top = operation.kind == kNumber ? operation.number
-                                      : BitsAt(operation.kind == kHeld ? root : trace_values, operation);
+            : operation.kind == kHeld ? BitsAt(AddressIn(root, blocks, operation.number), operation)
+                                      : BitsAt(trace_values + operation.number, operation);
     } else if (depth > 0) {
       top = Combine(operation.kind, stack[--depth], top);
     }
