@@ -12,7 +12,7 @@ own, and none could rejoin it. One whose port was closed could not be given the 
 | **The command asks every member whom it hears, and chooses** | Chosen. It alone sees both sides of a cut |
 
 Being in touch with a quorum comes first, and the log second: the vaults are the truth anyway, and a log that lags costs only removals and weights. For the same reason, when no
-such member has a log, **etcd starts empty**. A member that votes alone, out of reach of the rest, no longer counts as a quorum. Of two histories that were started over, the later prevails even if it began empty; at first we forgot that, and a split kept both alive. And a member of the first history follows such a one once it hears it vote. An order is checked again when it is carried
+such member has a log, **etcd starts empty**. A member that votes alone, out of reach of the rest, no longer counts as a quorum. Of two histories that were started over, the later prevails even if it began empty; at first we forgot that, and a split kept both alive. And a member of the first history follows such a one once it has long heard it vote, unless most of the first history vote ([H940](bugs/H940-two-histories-give-way-to-each-other.md)). An order is checked again when it is carried
 out, since the thread may have been stuck meanwhile.
 
 ## The other causes

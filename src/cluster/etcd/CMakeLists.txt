@@ -9,4 +9,4 @@ tine_library(etcd
 tine_test(etcd SHARDS 3
   SOURCES charter_test.cc client_test.cc continuity_test.cc cross_check_test.cc era_store_test.cc gateway_test.cc
           key_value_store_test.cc member_state_test.cc member_test.cc membership_test.cc restart_rule_test.cc
-          sealed_store_test.cc survivor_test.cc)
+          rival_histories_test.cc sealed_store_test.cc survivor_test.cc)

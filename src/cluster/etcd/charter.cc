@@ -97,7 +97,8 @@ bool Council::IsOutdated() const {
   };
   // Not those that give way to us by that rule, or all would give up their logs at once.
   const auto stands_against = [&](const Charter& other) {
-    const bool gives_way = other.lineage.restorations > 0 && own().lineage.restorations > other.lineage.restorations;
+    const bool gives_way =
+        (holds_out_ || other.lineage.restorations > 0) && own().lineage.restorations > other.lineage.restorations;
     return is_stranger(other) && !gives_way;
   };
   return Count(knows_better) > 0 || Count(started_over_later) > 0 || Most(stands_against);

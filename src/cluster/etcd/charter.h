@@ -69,8 +69,9 @@ class Council {
     kRun,     // Run etcd, once it is cleared to. See restart_rule.h.
   };
 
-  Council(std::size_t self, std::vector<std::optional<Charter>> charters)
-      : self_(self), charters_(std::move(charters)) {}
+  // `holds_out`: ours does not give way to an earlier history of other founders, however many have that one.
+  Council(std::size_t self, std::vector<std::optional<Charter>> charters, bool holds_out = false)
+      : self_(self), charters_(std::move(charters)), holds_out_(holds_out) {}
 
   Step NextStep() const;
 
@@ -95,6 +96,7 @@ class Council {
 
   std::size_t self_;
   std::vector<std::optional<Charter>> charters_;
+  bool holds_out_;
 };
 
 }  // namespace tine::etcd

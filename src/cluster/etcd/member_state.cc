@@ -12,6 +12,8 @@ static_assert(MemberState::kMissedAfter > 2 * MemberState::kBeat && MemberState:
 // How long one that lags may run without a quorum while it keeps another out. It grows, in case etcd starts slowly.
 constexpr std::chrono::seconds kTurn{10};
 static_assert(kTurn > 2 * MemberState::kMissedAfter, "`recover` is refused for kMissedAfter of each turn");
+// A member follows a later history only once that has long stopped counting this member's last vote.
+constexpr std::chrono::milliseconds kOutvotedAfter = 2 * MemberState::kMissedAfter;
 // After a power cut, the last member has this long to start before the others do without it.
 constexpr std::chrono::seconds kWaitForLast{10};
 
@@ -33,6 +35,7 @@ MemberState::MemberState(std::vector<MemberAddress> members, std::size_t self, C
       life_(life),
       last_quorum_(now),
       last_hopeful_(now),
+      last_step_(now),
       heard_(members_.size()),
       allegiance_{.knows_earlier_voters = HasVotedAmongEnoughInFirstEtcd(charter_)} {}
 
@@ -94,6 +97,9 @@ void MemberState::OnStep(bool voting, Deadline now) {
   if (voting || CountOtherVoters(now) > 0) last_quorum_ = now;
   if (voting) last_hopeful_ = now;
   absent_ = FindAbsentSeat(now);
+  // The rest of a longer step may have been a pause, in which it neither spoke nor listened.
+  const auto awake = std::min<Deadline::duration>(now - std::exchange(last_step_, now), 2 * kBeat);
+  outvoted_for_ = !voting && HearsOnlyLaterHistoryVote(now) ? outvoted_for_ + awake : Deadline::duration();
 }
 
 std::optional<std::size_t> MemberState::FindAbsentSeat(Deadline now) const {
@@ -204,7 +210,10 @@ Council MemberState::council(Deadline now) const {
     charters.push_back(heard && now < heard->at + kStaleAfter ? std::optional(heard->charter) : std::nullopt);
   }
   charters[self_] = charter_;
-  return {self_, std::move(charters)};
+  // Members that do not vote may be about to follow us, if we have started over. See IsSuperseded.
+  const std::size_t rival_voters = CountHeard(
+      [&](const Heard& one) { return one.IsVoter(now) && one.charter.lineage.founders != charter_.lineage.founders; });
+  return {self_, std::move(charters), /*holds_out=*/report_.cleared && rival_voters < QuorumOf(heard_.size())};
 }
 
 bool MemberState::IsCleared(bool has_been_changed, Deadline now) const {
@@ -214,10 +223,14 @@ bool MemberState::IsCleared(bool has_been_changed, Deadline now) const {
          (may_lack_a_voter && MayAllThreeRun(self_, reports));
 }
 
+bool MemberState::IsSuperseded(Deadline now) const {
+  return outvoted_for_ >= kOutvotedAfter && now >= last_hopeful_ + kMissedAfter && HearsOnlyLaterHistoryVote(now);
+}
+
 // Its charter alone could be that of a very old disk, which must not end the present history; but such a disk is not
 // cleared to vote unless ours has a quorum.
-bool MemberState::IsSuperseded(Deadline now) const {
-  if (!charter_.has_log() || now < last_hopeful_ + kMissedAfter) return false;
+bool MemberState::HearsOnlyLaterHistoryVote(Deadline now) const {
+  if (!charter_.has_log()) return false;
   const std::size_t voters = CountHeard([&](const Heard& one) {
     return one.IsVoter(now) && one.charter.lineage.founders != charter_.lineage.founders &&
            one.charter.lineage.restorations > charter_.lineage.restorations;

@@ -68,7 +68,8 @@ class MemberState {
   [[nodiscard]] Council council(Deadline now) const;
   // By the second proof of restart_rule.h. `has_been_changed`: the cluster's configuration, since it was made.
   [[nodiscard]] bool IsCleared(bool has_been_changed, Deadline now) const;
-  // By an etcd that started over without hearing of our founders. For a member that does not vote.
+  // By an etcd that started over without hearing of our founders. For a member that does not vote. That etcd gives way
+  // to ours instead if it hears most of ours vote, so the two never give way to each other.
   [[nodiscard]] bool IsSuperseded(Deadline now) const;
   // Whether it has run without a quorum for longer than its turn, and keeps another out.
   [[nodiscard]] bool ShouldMakeWay(unsigned turns_taken, Deadline now) const;
@@ -116,6 +117,7 @@ class MemberState {
   // All are empty if ours is out of date.
   [[nodiscard]] std::vector<LogReport> Reports() const;
   [[nodiscard]] bool MustStartOver() const;
+  [[nodiscard]] bool HearsOnlyLaterHistoryVote(Deadline now) const;
 
   std::vector<MemberAddress> members_;
   std::size_t self_;
@@ -124,6 +126,8 @@ class MemberState {
   LogReport report_;
   Deadline last_quorum_;   // When it last knew of one, or else started.
   Deadline last_hopeful_;  // When it last voted, or started, or was cleared to run.
+  Deadline last_step_;
+  Deadline::duration outvoted_for_{};  // For how long, awake, it has heard only a later history vote.
   std::vector<NodeId> leaving_;
   Deadline leaving_set_at_;
   std::vector<std::optional<Heard>> heard_;  // By seat.
