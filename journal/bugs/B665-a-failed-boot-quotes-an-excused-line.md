@@ -1,6 +1,6 @@
 # B665: the reason for a failed shared boot quotes a line that the list excuses
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** trying waivers and `tine why` together with other features, from the manual.
 
@@ -8,12 +8,8 @@
 
 **Cause:** a boot is the root, whose error `FindCause` takes from its text without knowing the list.
 
-**Fix:** None was tried.
+**Fix:** It is given the job, and passes over what the boot's `excuse` covers.
 
-**Test:** `test_a_failed_boot_is_not_blamed_on_an_excused_line` in `tests/commands/test_waivers.py` is expected to fail.
+**Test:** `test_a_failed_boot_is_not_blamed_on_an_excused_line` in `tests/commands/test_waivers.py`.
 
 **Cost:** None.
-
-**Breaks:** P92.
-
-**Known issue:** If a shared boot prints an excused error and then fails, the run's reason quotes the excused line, and `tine why` takes any two such failures for one. `tine logs` has the real error.

@@ -198,6 +198,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W713](W713-after-finds-files-of-one-age.md) | `after` finds files that are all of one age | fixed |
 | [W714](W714-a-steps-link-to-an-old-file-is-evidence.md) | A step's link to an old file satisfies `logs` and `expect` | fixed |
 | [W715](W715-a-write-through-a-link-misses-its-file.md) | A bench's write through a link of `before` misses the file | fixed |
+| [W960](W960-renamed-files-look-new-to-after.md) | `after` finds some files newer than they are | fixed |
+| [W962](W962-a-night-is-its-own-baseline.md) | A gate could pass by comparing a night with itself | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -369,10 +371,11 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B662](B662-the-first-error-is-missed.md) | `--end` went to a test's end, and not to its error | fixed |
 | [B663](B663-why-gives-up-on-a-night.md) | `why --night` found no cause, although another test with the error had one | fixed |
 | [B664](B664-why-ignores-a-failed-boot.md) | `why` could not be asked about a shared boot that failed | fixed |
-| [B665](B665-a-failed-boot-quotes-an-excused-line.md) | The reason for a failed shared boot quotes a line that the list excuses | open |
+| [B665](B665-a-failed-boot-quotes-an-excused-line.md) | The reason for a failed shared boot quotes a line that the list excuses | fixed |
 | [B731](B731-only-the-first-test-given-up-is-named.md) | Only the first test that is given up is named | fixed |
 | [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
 | [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
+| [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

@@ -14,10 +14,12 @@ struct PassedName {
     kLink = 'l',
     kLeadsTo = '>',   // The path is a link, and the target is the own path of the file that it led to as a step ended.
     kHardLink = 'h',  // The file has another name too. The target is the one that it had first.
-    kDated = 't',     // A file's time: kNext, kSame or nanoseconds since 1970. It replaces any earlier one.
+    kDated = 't',     // A file's time, which replaces any earlier one: see below.
   };
-  // Later than the images and than each kDated before it; and as late as the last such.
+  // Later than the images and than each kDated before it; and as late as the last such. Any other date is nanoseconds
+  // since 1970, no later than the images if they follow kPast; or the path that the file had when the bench began.
   static constexpr std::string_view kNext = "+", kSame = "=";
+  static constexpr char kPast = '<';
 
   Kind kind{};
   std::string_view path;    // Absolute.

@@ -130,6 +130,7 @@ def test_only_what_the_baseline_lacked_is_new(tine, compile_program, tmp_path):
     assert tine("wait", "--night", "n2", "--fail-on", "new", "--baseline", "n3").code == 0
     assert tine("wait", worse.result["run"], "--fail-on", "new", "--baseline", worse.result["run"]).code == 1
     assert tine("wait", "--night", "n2", "--baseline", "n3").code == 1
+    assert tine("wait", "--night", "n2", "--fail-on", "new", "--baseline", "n2").code == 2
 
 
 def test_a_failure_that_is_no_tests_is_never_old(tine, compile_program, tmp_path):

@@ -219,7 +219,6 @@ def test_an_excused_line_does_not_hide_a_stop_that_printed_no_error(tine, tmp_pa
     assert verdicts(tine, ran.result["run"]) == {name: "passed" if name in kinds else "failed" for name in tests}
 
 
-@pytest.mark.xfail(strict=True, reason="B665: the cause of a run does not know its list")
 def test_a_failed_boot_is_not_blamed_on_an_excused_line(tine, tmp_path):
     listed = write_list(tmp_path, {"t": []}, excuse="injected", args=["+uvm", "+stop"], branch_at=50)
     ran = tine.run("--tests", listed, verilate_text({"tb.sv": GOES_ON}))

@@ -133,6 +133,16 @@ def test_an_exported_test_has_its_logged_values_and_nothing_of_the_others(tine, 
         assert " main " in other.check("debug", run, "--task", "t", "--", "-batch", "-ex", "backtrace")
 
 
+def test_a_rerun_prints_its_boots_text_once_and_fills_in_its_name(tine, tmp_path):
+    bench = verilate_text({"tb.sv": """module tb; string name;
+      initial begin $display("booted"); #100 void'($value$plusargs("name=%s", name));
+        $display("I am %s", name); $display($urandom); $finish; end
+    endmodule"""})
+    ran = run_and_forget(tine, tmp_path / "job", {"t": {"seeds": 2}}, build=bench, branch_at=50, max_time=1000)
+    text = tine.check("rerun", ran.result["run"], "--task", "t-2", "--", "+name={name}.hex")
+    assert text.splitlines()[:2] == ["booted", "I am t.hex"] and text.count("booted") == 1
+
+
 def test_a_test_after_a_shared_boot_is_exported_and_rerun_as_it_was(tine, tmp_path):
     bench = verilate_text({"tb.sv": """module tb; int value /*verilator public*/, boots = 1;
       initial begin void'($value$plusargs("boots=%d", boots)); #100 value = $urandom; #1 $display("%0d %0d", boots, value); $finish; end

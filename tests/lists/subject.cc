@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <tine/tine.h>
 #include <unistd.h>
+#include <utime.h>
 
 #include <csignal>
 #include <cstdio>
@@ -78,6 +79,11 @@ void ListFolder(const Order& /*order*/) {
   for (const std::string& name : names) std::cout << name.substr(2) << '\n';
 }
 
+void Touch(const Order& order) {
+  const utimbuf times = {0, order.text.empty() ? 0 : std::stol(order.text)};
+  if (utime(order.word.c_str(), order.text.empty() ? nullptr : &times) != 0) std::abort();
+}
+
 void Flood(const Order& order) {
   std::string lines;
   while (lines.size() < (1 << 20)) lines += std::string(1023, '.') + '\n';
@@ -110,6 +116,9 @@ void Obey(const std::string& argument) {
       {"append", [](const Order& order) { std::ofstream(order.word, std::ios::app) << order.text; }},
       {"leave", [](const Order& order) { std::fputs(order.text.c_str(), std::fopen(order.word.c_str(), "w")); }},
       {"show", [](const Order& order) { std::cout << std::ifstream(order.word).rdbuf(); }},
+      {"rename", [](const Order& order) { std::filesystem::rename(order.word, order.text); }},
+      {"open", [](const Order& order) { close(open(order.word.c_str(), O_RDWR)); }},
+      {"touch", Touch},
       {"list", ListFolder},
       {"flood", Flood},
       {"places", [](const Order& order) { ShowPlaces(order.word); }},

@@ -255,7 +255,7 @@ Result<RunRecord> Computation::SaveAnswer(const TaskResult& root, const std::sto
     spdlog::info("run {}: its workers have saved {} packs; {} of its {} files, of {} bytes, are left to its lead",
                  ToString(id_), packed.packs.size(), rest, root.files.size(), rest_bytes);
   }
-  return RecordBuilder::ForAnswer(root, *run_, results_hold_, stop, std::move(packed));
+  return RecordBuilder::ForAnswer(root, *run_, results_hold_, stop, std::move(packed), spec_.job);
 }
 
 Result<> Computation::Rehearse(const TaskResult& root, BlobSink& sink, const std::stop_token& stop) {

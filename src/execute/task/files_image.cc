@@ -38,26 +38,39 @@ void MarkGone(const std::filesystem::path& path, ImageNode& root) {
   *node = {.mode = abi::kImageModeOfGone, .entries = std::move(node->entries)};
 }
 
-// The times of the files that earlier parts wrote. One with no date is newer than all that have.
+// The times of the files that earlier parts wrote.
 class Dates {
  public:
-  explicit Dates(std::uint64_t start_ns) : last_ns_(start_ns) {}
+  explicit Dates(std::uint64_t start_ns) : start_ns_(start_ns), last_ns_(start_ns) {}
 
   void Add(const abi::PassedName& name) {
+    if (name.target.starts_with('/')) {
+      const auto found = times_ns_.find(name.target);
+      moved_ns_[name.path] = found != times_ns_.end() ? found->second : start_ns_;
+      return;
+    }
+    moved_ns_.erase(name.path);
     if (name.target == abi::PassedName::kNext) last_ns_ += kStepNs;
     std::uint64_t& time_ns = times_ns_[name.path] = last_ns_;
-    std::from_chars(name.target.data(), name.target.data() + name.target.size(), time_ns);
+    const bool is_past = name.target.starts_with(abi::PassedName::kPast);
+    std::from_chars(name.target.data() + (is_past ? 1 : 0), name.target.data() + name.target.size(), time_ns);
+    if (is_past) time_ns = std::min(time_ns, start_ns_);
   }
-  std::uint64_t Of(std::string_view path) const {
-    const auto found = times_ns_.find(path);
-    return found != times_ns_.end() ? found->second : last_ns_ + kStepNs;
+  std::optional<std::uint64_t> Of(std::string_view path) const {
+    for (const auto* times : {&moved_ns_, &times_ns_}) {
+      if (const auto found = times->find(path); found != times->end()) return found->second;
+    }
+    return std::nullopt;
   }
+  std::uint64_t next_ns() const { return last_ns_ + kStepNs; }
 
  private:
   static constexpr std::uint64_t kStepNs = 1'000'000'000;  // Some tools compare whole seconds.
 
+  const std::uint64_t start_ns_;
   std::uint64_t last_ns_;
   std::map<std::string_view, std::uint64_t> times_ns_;
+  std::map<std::string_view, std::uint64_t> moved_ns_;  // Apart, since two files may have changed places.
 };
 
 }  // namespace
@@ -73,18 +86,24 @@ Result<FilesImage> FilesImage::Make(std::span<const FileSet* const> sets, const 
                              .contents = image.files_.size()};
     image.files_.push_back(file);
   };
-  for (const FileSet* set : sets) {
-    for (const auto& [name, file] : *set) add(std::filesystem::path(folder) / name, {.contents = file}, time_ns);
-  }
   Dates dates(time_ns);
   ForEachPassedName(passed.names, [&](const abi::PassedName& name) {
+    if (name.kind == abi::PassedName::Kind::kDated) dates.Add(name);
+  });
+  for (const FileSet* set : sets) {
+    for (const auto& [name, file] : *set) {
+      const std::filesystem::path path = std::filesystem::path(folder) / name;
+      add(path, {.contents = file}, dates.Of(path.native()).value_or(time_ns));
+    }
+  }
+  ForEachPassedName(passed.names, [&](const abi::PassedName& name) {
     if (name.kind == abi::PassedName::Kind::kGone) return MarkGone(name.path, root);
-    if (name.kind == abi::PassedName::Kind::kDated) return dates.Add(name);
+    if (name.kind == abi::PassedName::Kind::kDated) return;
     ImageNode& node = MakeWayTo(name.path, root);
     if (name.kind == abi::PassedName::Kind::kFolder) return MakeFolder(node);
     node = {.mode = S_IFLNK | ACCESSPERMS, .time_ns = time_ns, .target = std::string(name.target)};
   });
-  for (const auto& [path, file] : passed.files) add(path, file, dates.Of(path));
+  for (const auto& [path, file] : passed.files) add(path, file, dates.Of(path).value_or(dates.next_ns()));
   image.layout_ = TRY(ImageLayout::Of(root));
   return image;
 }

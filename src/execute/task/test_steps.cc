@@ -272,7 +272,7 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
     const std::string path = folder_.PathOf(name);
     const FileRef contents = (passed.files[path] = TRY(files_.SealWithMaker(name))).contents;
     const auto old = before.files.find(path);
-    // The bench does not date what its children wrote.
+    // A child that crashed has left no dates.
     if (old != before.files.end() && old->second != contents && !written.contains(path)) {
       abi::PassedName{kDated, path, abi::PassedName::kNext}.AppendTo(passed.names);
       written.insert(old->first);

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "execute/task/line_search.h"
 #include "execute/task/simulator_error.h"
+#include "execute/task/test_list.h"
 
 namespace tine {
 namespace {
@@ -27,8 +29,23 @@ Cause FindCulprit(std::string_view reason, const std::vector<Step>& steps) {
   return first == steps.end() ? cause : Cause{first->task, *first->failure, first->test && first->test->is_command};
 }
 
-Result<std::string> FindSimulatorError(const TaskId& task, const std::vector<TextPiece>& text, BlobSource& source) {
-  SimulatorErrorFinder finder;
+Result<std::optional<std::string>> ExcuseOfBoot(const JobSpec& job, BlobSource& source) {
+  if (!job.tests) return std::nullopt;
+  const TestList list = TRY(ReadTestList(job, source));
+  return list.boot ? list.setups[list.boot->setup].excuse : std::nullopt;
+}
+
+Result<std::string> FindSimulatorError(const TaskId& task, const std::vector<TextPiece>& text,
+                                       const std::optional<std::string>& excuse, BlobSource& source) {
+  LineSearch search(std::nullopt, std::nullopt);
+  search.Excuse(excuse);
+  search.BeginFile("");
+  SimulatorErrorFinder finder([&](std::string_view line) {
+    const std::string_view error = SimulatorErrorWithin(line);
+    if (error.empty() || !excuse) return error;
+    search.Add(std::string(line) + '\n');
+    return search.is_decided() ? error : std::string_view();
+  });
   for (const TextPiece& piece : text) {
     if (piece.task == task && !finder.is_decided())
       finder.Add(piece.stream, AsText(TRY(piece.text.Read(source)).bytes()));
@@ -57,9 +74,10 @@ std::string WithLastWords(std::string reason, std::string_view words) {
   return reason;
 }
 
-Result<Cause> FindCause(std::string_view reason, const Transcript& transcript, BlobSource& source) {
+Result<Cause> FindCause(std::string_view reason, const Transcript& transcript, const JobSpec& job, BlobSource& source) {
   Cause cause = FindCulprit(reason, transcript.steps);
-  if (const std::string error = TRY(FindSimulatorError(cause.task, transcript.text, source)); !error.empty()) {
+  const std::optional<std::string> excuse = cause.task.is_root() ? TRY(ExcuseOfBoot(job, source)) : std::nullopt;
+  if (const std::string error = TRY(FindSimulatorError(cause.task, transcript.text, excuse, source)); !error.empty()) {
     cause.reason = WithSimulatorError(std::move(cause.reason), error);
   } else if (HasJustSaidWhy(cause.reason)) {
     const std::string words = TRY(FindLastWords(cause.task, transcript.text, source));

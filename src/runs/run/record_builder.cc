@@ -37,7 +37,7 @@ RecordBuilder::RecordBuilder(BlobSource& source, BlobSink& sink)
     : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink), names_(sink) {}
 
 Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
-                                           const std::stop_token& stop, PackedFiles packed) {
+                                           const std::stop_token& stop, PackedFiles packed, const JobSpec& job) {
   StoppableSource source(blobs, stop);
   RecordBuilder builder(source, sink);
   TRY(builder.Add(root.transcript));
@@ -51,7 +51,7 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
   record.root_drew_entropy = root.drew_entropy;
   if (record.status == RunStatus::kFailed) {
     record.reason = root.reason.empty() ? fmt::format("exit code {}", root.exit_code) : root.reason;
-    record.cause = TRY(FindCause(record.reason, root.transcript, source));
+    record.cause = TRY(FindCause(record.reason, root.transcript, job, source));
   }
 
   packed.ForgetWhatMustNotExpire(root);

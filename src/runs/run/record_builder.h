@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "execute/task/spec.h"
 #include "runs/run/outputs.h"
 
 namespace tine {
@@ -15,7 +16,8 @@ class RecordBuilder {
   // The record of a run whose root has ended. Its hashes depend on nothing but `root`. A sparse file takes its task no
   // time, and may take minutes here; so this gives kCancelled soon after `stop`.
   static Result<RunRecord> ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
-                                     const std::stop_token& stop = {}, PackedFiles packed = {});
+                                     const std::stop_token& stop = {}, PackedFiles packed = {},
+                                     const JobSpec& job = {});
 
   // kUnavailable if its output hash is no longer that of its fields.
   static Result<> CheckIntact(const RunRecord& record);

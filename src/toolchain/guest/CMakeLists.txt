@@ -7,7 +7,7 @@ add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc childre
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
             linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc
             cookie_streams.cc file_buffers.cc file_moves.cc stream_conflicts.cc linux/attributes.cc linux/folder_calls.cc
-            linux/named_pipes.cc linux/terminals.cc linux/passed_names.cc linux/paths.cc linux/transfer_calls.cc linux/working_folder.cc)
+            linux/file_ages.cc linux/named_pipes.cc linux/terminals.cc linux/passed_names.cc linux/paths.cc linux/transfer_calls.cc linux/working_folder.cc)
 target_sources(tine_guest PRIVATE linux/mapped_pages.cc linux/protections.cc linux/signals.cc linux/timers.cc linux/waiting_calls.cc)
 target_sources(tine_guest PRIVATE linux/forked_paths.cc linux/pipes.cc linux/scratch_files.cc linux/shell_command.cc linux/spawn_calls.cc linux/tools.cc)
 target_sources(tine_guest PRIVATE outbox.cc linux/stored_files.cc)

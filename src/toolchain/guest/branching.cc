@@ -80,6 +80,7 @@ void Branch() {
   PauseTimers();
   ForkTests();
 
+  TakePassedNames(/*is_boot=*/false);
   ReseedTest();
   std::optional<PrivateString> difference = DescribeDifferentInput();
   if (!difference) difference = TakeOwnEnvironment();
@@ -97,7 +98,7 @@ void Branch() {
 
 void BeforeSimulating() {
   if (ThisTest().role == kNone) return;
-  TakePassedNames();
+  TakePassedNames(/*is_boot=*/ThisTest().role == kBoot);
   if (ThisTest().role == kBoot) {
     NoteArgumentsFromNow();
     NoteRandomnessFromNow();

@@ -7,6 +7,7 @@
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/disputed_names.h"
+#include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/mapped_pages.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/name_changes.h"
@@ -41,17 +42,19 @@ struct TreeChanges {
   PrivateVector<char> names = NameChanges();
   PrivateVector<char> copies = CopiesOfUsersFiles();
   PrivateVector<char> pipes = PipeChanges();
+  PrivateVector<char> dates = NewDates();
 
   bool empty() const {
     return broken.empty() && renamed.empty() && scratch.empty() && uses.empty() && names.empty() && copies.empty() &&
-           pipes.empty();
+           pipes.empty() && dates.empty();
   }
 
   void AppendTo(PrivateVector<char>& message) const {
     AppendList<Moment>(message, broken);
     AppendList<Moment>(message, renamed);
     AppendList<ScratchChange>(message, scratch);
-    for (const auto* records : {&uses, &names, &copies, &pipes}) AppendText(message, std::string_view(*records));
+    for (const auto* records : {&uses, &names, &copies, &pipes, &dates})
+      AppendText(message, std::string_view(*records));
   }
 
   static void Adopt(std::span<const char>& message, Moment forked) {
@@ -62,6 +65,7 @@ struct TreeChanges {
     AdoptNameChanges(ConsumeText(message), forked);
     AdoptCopiesOfUsersFiles(ConsumeText(message));
     AdoptPipeChanges(ConsumeText(message));
+    AdoptDates(ConsumeText(message));
   }
 };
 

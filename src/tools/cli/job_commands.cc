@@ -145,6 +145,9 @@ Result<ExitCode> Wait(Flags flags) {
   TRY(CheckRunOrNight(flags.run, flags.night));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   flags.destinations.baseline = TRY(Baseline::Find(*service, flags.job.baseline));
+  if (!flags.night.empty() && flags.job.baseline == flags.night) {
+    return Fail(ErrorKind::kBadInput, "--baseline {} is the night itself; give an earlier one", flags.night);
+  }
   if (!flags.night.empty()) return WaitForNight(*service, flags);
   const RunId run = TRY(ResolveRun(*service, flags.run));
   TRY(PrepareDestinations(flags.destinations));

@@ -52,12 +52,12 @@ Result<> Change(RerunJob& rerun, RunService& service, const Flags& flags) {
   return {};
 }
 
-// A listed test's text is among its files, but it is what a rerun is for.
+// A listed test's text is among its files, but it is what a rerun is for. It begins with that of a shared boot.
 Result<> PrintTextOfTest(RunService& service, const Manifest& manifest, Console& console) {
   const TaskId test = TaskId::Root().Child(0);
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
-  if (!manifest.spec.job.tests || !TRY(HasTextOf(test, manifest.record, *blobs))) return {};
-  return ReadTextOfTask(manifest, *blobs, test, [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) {
+  const TaskId task = TRY(HasTextOf(test, manifest.record, *blobs)) ? test : TaskId::Root();
+  return ReadTextOfTask(manifest, *blobs, task, [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) {
     console.Print(stream, AsText(text));
     return console.status();
   });
@@ -92,7 +92,7 @@ Result<ExitCode> Rerun(const Flags& flags) {
   const RunId run = TRY(rerun.Submit(*service, *service, spec));
   Console console;
   console.Say("tine: run " + ToString(run));
-  if (flags.json) console.WithholdJobText();
+  if (flags.json || saved->list) console.WithholdJobText();
   Watcher watcher = WatchOn(console);
   watcher.world = TRY(OpenLocalWorld({}));
   watcher.stop = interruption.token();
@@ -100,7 +100,7 @@ Result<ExitCode> Rerun(const Flags& flags) {
   const Manifest manifest = TRY(StayWith(*service, run, watcher, console));
   if (flags.json) console.Print(abi::Stream::kStdout, Dump(TRY(RerunJson(*service, manifest))));
   if (flags.is_trial) return ExitCode::kOk;
-  if (!flags.json) TRY(PrintTextOfTest(*service, manifest, console));
+  if (!flags.json && saved->list) TRY(PrintTextOfTest(*service, manifest, console));
   return Deliver(*service, flags.cluster, manifest, flags.destinations, console, flags.resources.memory_bytes);
 }
 

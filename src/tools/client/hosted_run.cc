@@ -65,7 +65,7 @@ class Supervisor {
       long_files_.Add(root->files);
       saved.unpacked = long_files_.Save(run_, work);
       node_.progress().AddPacksTo(saved);
-      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, std::move(saved));
+      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, std::move(saved), manifest_.spec.job);
     };
     return Supervise<RunRecord>(host_file, stop, save, [&] { run_.Halt(); });
   }

@@ -5,6 +5,7 @@
 #include "base/quoted.h"
 #include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
+#include "execute/task/placeholders.h"
 #include "execute/task/plusargs.h"
 #include "execute/task/variables.h"
 #include "runs/run/given_log.h"
@@ -39,6 +40,12 @@ Words Outranked(std::span<const std::string> arguments, std::span<const std::str
   Words joined = JoinArguments({}, arguments, winners);
   joined.resize(joined.size() - winners.size());
   return joined;
+}
+
+// As in a list, {name} has no seed's number.
+std::string WithName(std::string text, const TestCase& test) {
+  const std::string_view section = test.section();
+  return FillIn(std::move(text), kNamePlaceholder, section.substr(0, section.size() - (test.is_numbered ? 1 : 0)));
 }
 
 // A test whose seed is replaced on purpose must not fail for not having used its own.
@@ -182,8 +189,10 @@ void RerunJob::DropArguments() {
 }
 
 // Rules before 15 put the three groups of arguments end to end, so a winner is repeated within each.
-void RerunJob::AddArguments(std::span<const std::string> arguments) {
-  if (arguments.empty()) return;
+void RerunJob::AddArguments(std::span<const std::string> given) {
+  if (given.empty()) return;
+  Words arguments;
+  for (const std::string& argument : given) arguments.push_back(list_ ? WithName(argument, test_) : argument);
   job_.arguments = list_ ? Outranked(job_.arguments, arguments) : JoinArguments({}, job_.arguments, arguments);
   if (!list_) return;
   for (TestSetup& each : list_->setups) {
@@ -198,7 +207,7 @@ void RerunJob::AddArguments(std::span<const std::string> arguments) {
 
 void RerunJob::SetVariables(const std::map<std::string, std::string>& variables) {
   for (const auto& [name, value] : variables) {
-    job_.environment[name] = value;
+    job_.environment[name] = list_ ? WithName(value, test_) : value;
     if (!list_) continue;
     for (TestSetup& each : list_->setups) each.environment.erase(name);
     StopWatchingSeed(*list_);

@@ -42,7 +42,7 @@ class RerunJob {
   Result<> TakeInputsOf(std::shared_ptr<const SavedJob> other);
   void DropArguments();
   // They follow the others, and a plusarg among them wins over any other of its name.
-  void AddArguments(std::span<const std::string> arguments);
+  void AddArguments(std::span<const std::string> given);
   void SetVariables(const std::map<std::string, std::string>& variables);
 
   // The new run takes every logged value from the first, and so is aborted if it asks for any other.

@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "toolchain/guest/linux/clock.h"
+#include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
@@ -45,6 +46,7 @@ Attributes& ChangeAttributesAt(const PrivateString& path) {
 
 void MoveAttributes(const PrivateString& from, const PrivateString& to) {
   const Attributes moved = Find(from) != nullptr ? *Find(from) : AttributesAt(from);
+  MoveDate(from, to);
   (*changed)[to] = moved;
   (*changed)[from] = {.inode = Scramble(moved.inode + ++moves)};
 }
@@ -54,6 +56,7 @@ void ForgetAttributes(std::string_view path) {
 }
 
 void NoteWritten(std::string_view path) {
+  DateNow(path);
   if (!HasTimesAt(path)) return;
   Find(path)->was_written = true;
   NoteNameChange(PrivateString(path), NameChange::kTimes);

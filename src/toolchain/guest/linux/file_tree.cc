@@ -9,7 +9,6 @@
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/named_pipes.h"
-#include "toolchain/guest/linux/passed_names.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/terminals.h"
@@ -253,19 +252,16 @@ std::optional<abi::Range> FindInput(std::string_view name) {
 }
 
 void ResizeFile(std::string_view name, std::uint64_t size_bytes) {
-  NoteAgeForSteps(name);
   if (HasMappings()) CheckNotShared(name, {size_bytes, StoredSize(name)});
   ChangeStoredFile(RecordKind::kResize, name, size_bytes);
 }
 
 void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
-  NoteAgeForSteps(name);
   CheckNotShared(name, {offset, offset + bytes.size()});
   if (!bytes.empty()) ChangeStoredFile(RecordKind::kWrite, name, offset, bytes);
 }
 
 void WriteOrAppend(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
-  NoteAgeForSteps(name);
   CheckNotShared(name, {offset, offset + bytes.size()});
   ChangeStoredFile(RecordKind::kWriteOrAppend, name, offset, bytes);
 }
@@ -285,7 +281,6 @@ bool RemoveFile(std::string_view name) {
 }
 
 bool RenameFile(std::string_view from, std::string_view to) {
-  NoteAgeForSteps(to);
   ForgetStoredFile(from);
   ForgetStoredFile(to);
   NoteScratchRenamed(from, to);

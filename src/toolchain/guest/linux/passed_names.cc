@@ -1,6 +1,7 @@
 #include "toolchain/guest/linux/passed_names.h"
 
 #include "abi/passed_names.h"
+#include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/file_tree.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/working_folder.h"
@@ -10,25 +11,11 @@ namespace tine::guest {
 using enum abi::PassedName::Kind;
 using abi::kPassedNamesFile;
 
-namespace {
-
-struct Writes {
-  std::uint64_t count = 0;
-  PrivateMap<PrivateString, std::uint64_t> last;  // By output.
-};
-constinit Lazy<Writes> writes;  // Made only in a test that has steps.
-
-}  // namespace
-
-void NoteAgeForSteps(std::string_view stored_name) {
-  if (!writes.made() || stored_name.starts_with('/')) return;
-  writes->last[PrivateString(stored_name)] = ++writes->count;
-}
-
-void TakePassedNames() {
+void TakePassedNames(bool is_boot) {
   const std::uint64_t size_bytes = StoredSize(kPassedNamesFile);
+  // A boot cannot know whether its tests have steps.
+  KeepAges(size_bytes != abi::kNoFile || is_boot);
   if (size_bytes == abi::kNoFile) return;
-  writes->count = 0;
   PrivateString text(size_bytes, '\0');
   ReadFile(kPassedNamesFile, 0, text);
   std::string_view rest = text;
@@ -45,9 +32,7 @@ void PassNamesOn() {
   for (const auto& [path, target] : MadeNames()) {
     abi::PassedName{target.empty() ? kFolder : kLink, path, target}.AppendTo(text);
   }
-  PrivateMap<std::uint64_t, PrivateString> in_order;
-  for (const auto& [name, count] : writes->last) in_order[count] = "/out/" + name;
-  for (const auto& [count, path] : in_order) abi::PassedName{kDated, path, abi::PassedName::kNext}.AppendTo(text);
+  text.append(std::string_view(NewDates()));
   ResizeFile(kPassedNamesFile, 0);
   WriteFile(kPassedNamesFile, 0, text);
 }

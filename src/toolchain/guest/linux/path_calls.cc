@@ -13,6 +13,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/name_changes.h"
@@ -33,6 +34,7 @@ constexpr std::string_view kHostsFolders[] = {
 long OpenNew(File file, int flags, mode_t mode) {
   file.kind = FileKind::kStored;
   ResizeFile(StoredNameOf(file.path), 0);
+  DateNow(file.path);
   if ((flags & O_TRUNC) != 0) NoteScratchReplaces(StoredNameOf(file.path));
   SetModeOfNew(file, mode);
   using enum HowWritten;
@@ -204,6 +206,7 @@ long ChangeTimesAt(int folder, const char* path, const timespec* times, int flag
   set(attributes.accessed, wanted[0]);
   set(attributes.modified, wanted[1]);
   attributes.has_times = true;
+  if (wanted[1].tv_nsec != UTIME_OMIT) DateAt(file.path, attributes.modified);
   NoteNameChange(file.path, NameChange::kTimes);
   return 0;
 }

@@ -1,4 +1,5 @@
 #include "toolchain/guest/linux/paths.h"
+#include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/unstored_bytes.h"
 
 #include <fcntl.h>
@@ -146,6 +147,7 @@ PrivateString BeginOutput(std::string_view name) {
     CopyIfInput(file, 0);
   }
   ResizeFile(StoredNameOf(file.path), 0);
+  DateNow(file.path);
   if (!file.exists() && IsUsersPath(file.path)) {
     file.kind = FileKind::kStored;
     SetModeOfNew(file, DEFFILEMODE);
@@ -180,6 +182,7 @@ void CopyIfInput(File& file, std::uint64_t size_bytes, bool only_appends) {
   PrivateVector<char> fetched(IsUsersFile(file) ? bytes.size() : 0);
   if (!fetched.empty()) bytes = std::span(fetched).first(ReadUsersFile(file, 0, fetched));
   SpendOnBytes(bytes.size());
+  KeepDate(file.path);
   ResizeFile(name, 0);
   is_left ? LeaveUnstored(name, kept_bytes) : WriteFile(name, 0, bytes);
   const File input = std::exchange(file, {FileKind::kStored, file.path});

@@ -13,6 +13,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/clock.h"
+#include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/open_file.h"
@@ -120,6 +121,7 @@ void InheritProcess() {
   ForgetStoredFiles();
   InheritScratchFiles();
   InheritNames();
+  InheritAges();
   InheritPipes();
   if (limits.made() && limits->contains(RLIMIT_STACK)) CallNode(Call::kGrowStack, limits->at(RLIMIT_STACK).rlim_cur);
 }
