@@ -3,7 +3,6 @@
 #include <csignal>
 
 #include "abi/skipping.h"
-#include "abi/timed_out.h"
 #include "execute/program/instruction.h"
 #include "execute/task/fork_calls.h"
 #include "execute/task/inline_forks.h"
@@ -328,11 +327,8 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kStartTimeout:
       StartTimeout();
       return 0;
-    case kTimedOut: {
-      const abi::TimedOut at = rules_version() >= 15 ? TRY(guest_.Read<abi::TimedOut>(arguments))
-                                                     : abi::TimedOut{TRY(guest_.Read<std::uint64_t>(arguments))};
-      TimeOut(at.ticks, at.simulated_time);
-    }
+    case kTimedOut:
+      return TimeOut(arguments);
 
     case kWarn:
       TRY(Warn(TRY(guest_.Read<abi::Warn>(arguments))));

@@ -98,7 +98,9 @@ bool Attempt::HasOverrunUnlogged() const {
   return test_.setup().timeout && TimeTowardsTimeout() >= *test_.setup().timeout;
 }
 
-void Attempt::TimeOut(std::uint64_t tick, std::uint64_t simulated_time) {
+Result<std::uint64_t> Attempt::TimeOut(Address arguments) {
+  const auto [tick, simulated_time] = rules_version() >= 15 ? TRY(guest_.Read<abi::TimedOut>(arguments))
+                                                            : abi::TimedOut{TRY(guest_.Read<std::uint64_t>(arguments))};
   if (test_.is_test()) result_.test = {.timed_out = true};
   std::string reason = test_.DescribeTimeout("tick", tick);
   if (simulated_time != abi::TimedOut::kUnknown) reason = WithTimeOfTimeout(std::move(reason), simulated_time);
