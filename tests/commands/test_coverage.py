@@ -124,7 +124,8 @@ def test_runs_and_nights_are_counted_and_compared_as_a_plain_model_does(tine, be
     nights = []
     for night in range(3):
         flags = "--night", f"n{night}", "--seed", night
-        nights.append([tine.run("--tests", generate(tmp_path, 2 * job + night // 2), "--name", f"job{job}", *flags, bench) for job in range(2)])
+        lists = [generate(tmp_path / str(job), 2 * job + night // 2) for job in range(2)]
+        nights.append([tine.run("--tests", listed, "--name", listed.parent.name, *flags, bench) for listed in lists])
     sums = [counts_in(*all_files(tine, *night)) for night in nights]
     own = [counts_in(*all_files(tine, night[0])) for night in nights]
     runs = [night[0].result["run"] for night in nights]
@@ -142,8 +143,10 @@ def test_runs_and_nights_are_counted_and_compared_as_a_plain_model_does(tine, be
     subprocess.run(["verilator_coverage", "--write", tmp_path / "theirs.dat", *paths], check=True, timeout=300)
     assert (tmp_path / "sum.dat").read_bytes() == (tmp_path / "theirs.dat").read_bytes()
     text = tine.check("coverage", "--night", "n2", "--baseline", "n0")
-    row = [str(report["points"]), str(report["covered"]), f"{1000 * report['covered'] // report['points'] / 10}%", f"{report['change']:+.2f}"]
-    assert re.search(r"(?m)^all .*", text)[0].split()[1:5] == row and re.search(r"(?m)^spare .* new ", text) and report["lost_points"][0] in text
+    percent = f"{1000 * report['covered'] // report['points'] / 10}%"
+    row = [str(report["points"]), str(report["covered"]), percent, f"{report['change']:+.2f}"]
+    assert re.search(r"(?m)^all .*", text)[0].split()[1:5] == row
+    assert re.search(r"(?m)^spare .* new ", text) and report["lost_points"][0] in text
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -168,12 +171,14 @@ def test_the_ranked_list_is_as_short_as_any_and_covers_the_same_points(seed, tin
 def test_a_night_on_a_cluster_is_ranked_as_one_by_those_who_may_read_it(start_cluster, bench, tmp_path):
     cluster = start_cluster(1, "--slots", 2)
     lists = {name: generate(tmp_path / name[0], 0) for name in ("a/b=c", "dma")}
-    runs = [cluster.run("--tests", path, "--name", name, "--night", "n", "--seed", i, bench) for i, (name, path) in enumerate(lists.items())]
+    runs = [cluster.run("--tests", path, "--name", name, "--night", "n", "--seed", i, bench)
+            for i, (name, path) in enumerate(lists.items())]
     flags = [word for name, path in lists.items() for word in ("--tests", f"{name}={path}")]
     refused = cluster("coverage", "--night", "n", "--rank", tmp_path / "ranked", *flags[:2])
     assert refused.code == 2 and "--tests dma=FILE" in refused.stderr, refused
     ranking = coverage(cluster, "--night", "n", "--rank", tmp_path / "ranked", *flags)["ranking"]
-    assert len(ranking["tests"]) == fewest([covered(counts_in(*files)) for run in runs for files in files_by_test(cluster, run).values()])
+    sets = [covered(counts_in(*files)) for run in runs for files in files_by_test(cluster, run).values()]
+    assert len(ranking["tests"]) == fewest(sets)
     again = [cluster.run("--tests", each["file"], bench).files["coverage.dat"] for each in ranking["lists"]]
     assert covered(counts_in(*again)) == covered(counts_in(*all_files(cluster, *runs)))
 
@@ -200,7 +205,8 @@ def test_verilators_own_points_are_ranked_as_it_counts_them(tine, tmp_path):
     for name in tests:
         (tmp_path / name).write_bytes(whole.files[f"{name}/coverage.dat"])
     theirs = subprocess.run(["verilator_coverage", "--rank", *tests], cwd=tmp_path, check=True, capture_output=True, text=True).stdout
-    rows = {name: (int(covers), int(adds)) for covers, rank, adds, name in re.findall(r'(\d+), +(\d+), +(\d+), +"(.*)"', theirs) if rank != "0"}
+    rows = {name: (int(covers), int(adds))
+            for covers, rank, adds, name in re.findall(r'(\d+), +(\d+), +(\d+), +"(.*)"', theirs) if rank != "0"}
     assert sum(adds for _, adds in rows.values()) == report["covered"] and len(report["ranking"]["tests"]) <= len(rows) < len(tests)
     again = tine.run("--tests", tmp_path / "ranked.toml", driven_bench())
     assert covered(counts_in(again.files["coverage.dat"])) == covered(counts_in(whole.files["coverage.dat"]))
@@ -211,9 +217,11 @@ def test_what_cannot_be_done_is_refused_by_name(tine, bench, tmp_path):
     text, ranked = listed.read_text(), tmp_path / "ranked.toml"
     run, none = (tine.run("--tests", listed, *only, bench).result["run"] for only in ([], ["--only", "bad"]))
     other = write_list(tine.new_folder(), {"other": []})
-    for words, message in [(["abc123"], "abc123"), (["--night", "never"], "never"), ([none], "has no coverage"), ([run, "--baseline", "x"], '"x"'),
-                           ([run, "--baseline", none], none), ([run, "--rank", ranked], "add --tests"), ([run, "--tests", listed], "--rank"),
-                           ([run, "--rank", listed, "--tests", listed], "another place"), ([run, "--rank", ranked, "--tests", other], "lacks the test")]:
+    for words, message in [(["abc123"], "abc123"), (["--night", "never"], "never"), ([none], "has no coverage"),
+                           ([run, "--baseline", "x"], '"x"'), ([run, "--baseline", none], none),
+                           ([run, "--rank", ranked], "add --tests"), ([run, "--tests", listed], "--rank"),
+                           ([run, "--rank", listed, "--tests", listed], "another place"),
+                           ([run, "--rank", ranked, "--tests", other], "lacks the test")]:
         refused = tine("coverage", *words)
         assert refused.code == 2 and message in refused.stderr, refused
     assert listed.read_text() == text and not ranked.exists()
@@ -232,7 +240,8 @@ def test_what_cannot_be_done_is_refused_by_name(tine, bench, tmp_path):
 
 def test_the_page_has_a_runs_and_a_nights_coverage(tine, bench, tmp_path):
     for night in range(2):
-        runs = [tine.run("--tests", generate(tmp_path, job), "--name", job, "--night", f"n{night}", "--seed", night, bench) for job in (0, 1)]
+        runs = [tine.run("--tests", generate(tmp_path, job), "--name", job, "--night", f"n{night}", "--seed", night, bench)
+                for job in (0, 1)]
     run = runs[0].result["run"]
     with Browser(tmp_path / "browser") as browser:
         browser.open(f"{start_dashboard(tine)[1]}#run/{run}")

@@ -52,21 +52,24 @@ def test_a_tests_name_finds_its_row_and_its_verdict_on_each_night(tine, bench, b
     browser.enter("input[type=search]", "seq-1")
     card = browser.await_text("#named-test", "Failing since n2")
     assert f"seed {by_name(tine, run)['seq-1']['seed']}" in card and f"tine debug {run} --task seq-1" in card and "wrong sum" in card
-    assert browser.texts("#named-test .brief .badge") == ["n1: passed", "n2: failed", "n3: failed"] and "seq-10" not in browser.texts("main")[0]
+    assert browser.texts("#named-test .brief .badge") == ["n1: passed", "n2: failed", "n3: failed"]
+    assert "seq-10" not in browser.texts("main")[0]
     browser.click("seq-1")
     assert "but not in n1" in browser.await_text("#past", "Failing since n2")
 
     browser.open(f"{address}#run/{run}")
     browser.await_text("#tests .pager", "of 42")
-    browser.driver.execute_script("[...document.querySelectorAll('#tests .pager button')].find((each) => each.innerText === 'Next').click()")
+    browser.find("#tests .pager button:nth-of-type(3)").click()
+    browser.await_text("#tests .pager", "16 to 30")
     browser.enter("#tests input", "seq-1")
     assert browser.texts("#tests tbody a")[:2] == ["seq-1", "seq-10"]
     browser.find("#tests tbody a").click()
     browser.await_text("h1", "seq-1")
     browser.driver.back()
     assert browser.find("#tests input").get_property("value") == "seq-1" and len(browser.texts("#tests tbody a")) == 11
-    failed_tone = "return [...document.querySelectorAll('#profile *')].map(getComputedStyle).some((s) => s.getPropertyValue('--tone') === s.getPropertyValue('--ok'))"
-    assert browser.texts("#profile") and not browser.driver.execute_script(failed_tone)
+    has_green = """return [...document.querySelectorAll('#profile *')].map((element) => getComputedStyle(element))
+                     .some((style) => style.getPropertyValue('--tone') === style.getPropertyValue('--ok'))"""
+    assert browser.texts("#profile") and not browser.driver.execute_script(has_green)
 
     browser.open(f"{address}#test/{run}/a%20b%23%3Ci%3E%C3%A9%25")
     browser.await_text("h1", ODD)
@@ -87,7 +90,8 @@ def test_a_tests_log_opens_at_its_error(tine, bench, browser, tmp_path):
     address = start_dashboard(tine)[1]
     is_in_view = """const [mark, box] = ['#log mark', '#log .text'].map((each) => document.querySelector(each).getBoundingClientRect());
                     return mark.top >= box.top && mark.bottom <= box.bottom"""
-    for name, log in {"exits": "stderr.log", "first": "stdout.log", "middle": "stdout.log", "stderr": "stderr.log", "last": "k.log"}.items():
+    logs = {"exits": "stderr.log", "first": "stdout.log", "middle": "stdout.log", "stderr": "stderr.log", "last": "k.log"}
+    for name, log in logs.items():
         browser.open(f"{address}#test/{run}/{name}")
         browser.await_text("h1", name)
         assert browser.texts("#log button[aria-pressed=true]") == [log]
@@ -99,7 +103,8 @@ def test_a_tests_log_opens_at_its_error(tine, bench, browser, tmp_path):
 
 def test_a_cancelled_list_a_dead_node_and_an_outage(start_cluster, browser, tmp_path):
     cluster = start_cluster(3, "--slots", 1)
-    run = cluster.submit("--tests", write_list(tmp_path, {"hangs": ["+time=increment"], "ends": ["+cycles=20"]}, clock="tb.clk"), driven_bench())
+    listed = write_list(tmp_path, {"hangs": ["+time=increment"], "ends": ["+cycles=20"]}, clock="tb.clk")
+    run = cluster.submit("--tests", listed, driven_bench())
     wait_until(lambda: verdicts(cluster, run) == {"hangs": "running", "ends": "passed"}, "one test is left")
     cluster.check("cancel", run)
     address = start_dashboard(cluster)[1]

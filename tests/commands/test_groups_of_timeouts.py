@@ -11,7 +11,8 @@ from harness.verilated import driven_bench
 def test_each_jobs_timeouts_are_a_group_with_their_times(tine, compile_program, tmp_path):
     kinds = {kind: [f"+time={kind}"] for kind in ("increment", "setter", "callback")} | {"clock": {"clock": "tb.clk"}}
     run = tine.run("--tests", write_list(tmp_path, kinds, timeout=0.1), "--name", "core", "--night", "n", driven_bench()).result["run"]
-    plain = tine.run("--tests", write_list(tmp_path, {"spins": ["hang"]}, timeout=0.2), "--name", "dma", "--night", "n", compile_program(SUBJECT))
+    spinning = write_list(tmp_path, {"spins": ["hang"]}, timeout=0.2)
+    plain = tine.run("--tests", spinning, "--name", "dma", "--night", "n", compile_program(SUBJECT))
     assert "simulated" not in json.dumps(by_name(tine, plain.result["run"]))
     times = {name: test["simulated_time"] for name, test in by_name(tine, run).items()}
     for name, time in times.items():

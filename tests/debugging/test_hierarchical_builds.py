@@ -49,7 +49,8 @@ int main(int argc, char** argv) {
 }
 """
 CORES = ["tb.first", *(f"tb.more[{i}].unit" for i in (1, 2, 3))]
-STATE = [f"{core}.{name}" for core in CORES for name in ("pc", "narrow.wide", "narrow.mem[2]", "broad.wide", "broad.mem[1]", "broad.mem[4]")]
+STATE = [f"{core}.{name}" for core in CORES
+         for name in ("pc", "narrow.wide", "narrow.mem[2]", "broad.wide", "broad.mem[1]", "broad.mem[4]")]
 
 
 def build(*flags):
@@ -73,7 +74,8 @@ def test_blame_diff_and_gdb_reach_into_an_instance(tine):
     line = 1 + DESIGN[:DESIGN.index("THE PC")].count("\n")
     assert (blamed["time"], int(blamed["new"], 0)) == (49, 76) and f"tb.sv:{line}" in blamed["source"] and "Vcore_" in blamed["source"]
     parted = json.loads(good("diff", bad.run, "--json").stdout)
-    assert parted["time"] == 41 and "tb.more[3].unit.pc" in parted["signals"] and not [name for name in parted["signals"] if "first" in name]
+    assert parted["time"] == 41 and "tb.more[3].unit.pc" in parted["signals"]
+    assert not [name for name in parted["signals"] if "first" in name]
     assert good("diff", SavedTest(tine, build("--hierarchical", "--trace"), "1", "+other").run).code == 0
     commands = ["tine until tb.more[2].unit.pc == 20", "tine peek tb.more[3].unit.pc"]
     assert "0x0000001e" in good.check("debug", "--time", 3, "--", "-batch", *(word for command in commands for word in ("-ex", command)))

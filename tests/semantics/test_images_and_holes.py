@@ -79,7 +79,8 @@ def test_an_image_is_an_output_just_if_it_was_changed(tine, compile_program, tmp
     choose = random.Random(1)
     image = choose.randbytes(100_000)
     (tmp_path / "card.img").write_bytes(image)
-    tests = {f"t{number}": [f"{choose.choice(READS * 2 + CHANGES if number % 3 else READS)},{choose.randrange(2)},{choose.randrange(110_000)}"
+    verbs = READS, READS * 2 + CHANGES, READS * 2 + CHANGES
+    tests = {f"t{number}": [f"{choose.choice(verbs[number % 3])},{choose.randrange(2)},{choose.randrange(110_000)}"
                             for _ in range(choose.randrange(10))] for number in range(150)}
     tests["forks"] = ["seek,1,100000", "child,1,0", "pread,0,99998"]
     ran = tine.run("--tests", write_list(tmp_path, tests, files={"card.img": "card.img"}), compile_program(CARD))
@@ -89,14 +90,16 @@ def test_an_image_is_an_output_just_if_it_was_changed(tine, compile_program, tmp
         (folder := tmp_path / name).mkdir()
         (folder / "card.img").write_bytes(image)
         printed = subprocess.run([plain, *arguments], cwd=folder, check=True, capture_output=True).stdout
-        left = {f"{name}/{path.name}": path.read_bytes() for path in folder.iterdir() if (path.name, path.read_bytes()) != ("card.img", image)}
+        left = {f"{name}/{path.name}": path.read_bytes() for path in folder.iterdir()
+                if (path.name, path.read_bytes()) != ("card.img", image)}
         delivered = {file: data for file, data in ran.files.items() if file.startswith(f"{name}/")}
         assert delivered == left | {f"{name}/stdout.log": printed, f"{name}/stderr.log": b""}, arguments
 
 
 def test_tests_share_an_image_that_their_boot_has_opened(tine, compile_program, tmp_path):
     (tmp_path / "card.img").write_bytes(b"0123456789")
-    source = CARD.replace("int main", 'extern "C" void tine_branch();\nint main').replace("  for (int i = 1;", "  tine_branch();\n  for (int i = 1;")
+    source = CARD.replace("int main", 'extern "C" void tine_branch();\nint main')
+    source = source.replace("  for (int i = 1;", "  tine_branch();\n  for (int i = 1;")
     tests = {"reads": ["pread,0,2"], "writes": ["pwrite,0,2", "pread,1,0"]}
     ran = tine.run("--tests", write_list(tmp_path, tests, files={"card.img": "card.img"}, branch_at="call"), compile_program(source))
     assert ran.code == 0 and {name: data for name, data in ran.files.items() if "img" in name} == {"writes/card.img": b"01PWRI6789"}, ran
@@ -115,7 +118,8 @@ def test_a_commands_image_is_an_output_just_if_it_was_changed(tine, tmp_path):
 def test_a_sparse_file_stays_sparse(way, tine, compile_program, tmp_path):
     choose = random.Random(2)
     sizes = [0, 4096, 4097, 65536, 1 << 20, (4 << 20) + 1, 8 << 20, (40 << 20) + 12345]
-    tests = {f"t{size}-{count}": [str(size), *(str(choose.randrange(size + 1)) for _ in range(count))] for size in sizes for count in (0, 5)}
+    tests = {f"t{size}-{count}": [str(size), *(str(choose.randrange(size + 1)) for _ in range(count))]
+             for size in sizes for count in (0, 5)}
     out = tmp_path / "out"
     run = tine.submit("--tests", write_list(tmp_path, tests), compile_program(SPARSE)) if way != "run" else None
     if way == "wait again":
