@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-history bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb bundle packages bench-packages test-packages bench-growth bench-history bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -21,6 +21,10 @@ install: product
 
 deb: product
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
+
+# One archive, whose folder works on other distributions too. See docs/installing.md.
+bundle: product
+	packaging/make-bundle $(BUILD)
 
 packages:
 	@scripts/install-packages

@@ -4,7 +4,13 @@ foreach(shell bash zsh)
   add_custom_command(OUTPUT completion.${shell} COMMAND tine completion ${shell} > completion.${shell} DEPENDS tine)
 endforeach()
 add_custom_target(completions ALL DEPENDS completion.bash completion.zsh)
-add_custom_target(product DEPENDS tine tine-cxx completions probe empty_bench tine_kernel)
+
+# It is copied into a bundle by make-bundle, and is not installed. It has no library and nothing to relocate.
+add_executable(launcher launcher.cc)
+target_compile_options(launcher PRIVATE -O2 -g0 -fPIE -fno-builtin -fno-exceptions -fno-stack-protector -Wall -Wextra -Werror)
+target_link_options(launcher PRIVATE -fuse-ld=lld -static-pie -nostdlib -s)
+
+add_custom_target(product DEPENDS tine tine-cxx completions probe empty_bench tine_kernel launcher)
 configure_file(tine-slurm ${PROJECT_BINARY_DIR}/bin/tine-slurm COPYONLY)
 
 install(TARGETS tine tine-cxx DESTINATION bin)
@@ -21,7 +27,7 @@ foreach(folder vendor-completions site-functions)
 endforeach()
 
 install(FILES ../README.md ../CHANGELOG.md ../LICENSE DESTINATION share/doc/tine)
-install(DIRECTORY ../docs ../examples ../journal DESTINATION share/doc/tine USE_SOURCE_PERMISSIONS)
+install(DIRECTORY ../docs ../examples DESTINATION share/doc/tine USE_SOURCE_PERMISSIONS)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Tine's maintainers")

@@ -82,12 +82,13 @@ std::filesystem::path ThisProgram() {
 }
 
 Result<std::string> FindProgram(std::string_view name, std::string_view package) {
+  if (std::string bundled = SupportFile("root/usr/bin") / name; access(bundled.c_str(), X_OK) == 0) return bundled;
   const char* path = std::getenv("PATH");
   std::istringstream folders(path == nullptr ? "/usr/bin" : path);
   for (std::string folder; std::getline(folders, folder, ':');) {
     if (std::string program = fmt::format("{}/{}", folder, name); access(program.c_str(), X_OK) == 0) return program;
   }
-  return Fail(ErrorKind::kBadInput, "there is no {} on PATH; install it with `apt install {}`", name, package);
+  return Fail(ErrorKind::kBadInput, "there is no {} on PATH; install it, as with `apt install {}`", name, package);
 }
 
 std::optional<Bytes> InBoundedProcess(std::uint64_t most_bytes, std::chrono::milliseconds most_time,

@@ -55,7 +55,8 @@ std::vector<abi::Range> TrustedRanges(std::span<const LinkedSection> sections, c
     if (is_new) {
       std::error_code error;
       const std::filesystem::path path = std::filesystem::canonical(PathOf(section.file), error);
-      verdict->second = path.native().starts_with("/usr/lib/") ||
+      verdict->second = path.native().starts_with("/usr/lib/") || path.native().starts_with("/usr/lib64/") ||
+                        path.native().starts_with(runtime_folder + "root/") ||
                         std::filesystem::equivalent(path.parent_path(), runtime_folder, error) ||
                         std::ranges::count(names, ShortNameOf(section)) > 0;
     }

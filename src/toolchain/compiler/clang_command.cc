@@ -126,6 +126,12 @@ Arguments Requirements(const Toolchain& toolchain, bool marks) {
           "--ld-path=" + toolchain.SupportFile("tine-ld")};
 }
 
+// A header that the bundle lacks, such as Eigen's, is still found on the host.
+Arguments FlagsForRoot(const std::string& root) {
+  return {"--sysroot=" + root, "-fmacro-prefix-map=" + root + "=", "-idirafter/usr/local/include",
+          "-idirafter/usr/include", "-idirafter/usr/include/x86_64-linux-gnu"};
+}
+
 // Adds flags of ours. Clang must not warn about those that this use of it has no need for.
 void AddQuietly(Arguments& to, const Arguments& flags) {
   to.emplace_back("--start-no-unused-arguments");
@@ -136,7 +142,7 @@ void AddQuietly(Arguments& to, const Arguments& flags) {
 }  // namespace
 
 Result<ClangCommand> MakeClangCommand(const Toolchain& toolchain, const Arguments& given) {
-  ClangCommand command{.arguments = {Toolchain::Clang()}};
+  ClangCommand command{.arguments = {toolchain.Clang()}};
   Arguments kept;
   bool marks = true;
   SkipFlags skipping;
@@ -165,6 +171,7 @@ Result<ClangCommand> MakeClangCommand(const Toolchain& toolchain, const Argument
   AddQuietly(command.arguments, Defaults(given));
   // Clang looks there anyway. Named, it would come before the C++ library's headers, and break their #include_next.
   if (toolchain.include_dir() != "/usr/include") AddQuietly(command.arguments, {"-isystem", toolchain.include_dir()});
+  if (!toolchain.root().empty()) AddQuietly(command.arguments, FlagsForRoot(toolchain.root()));
   AddQuietly(command.arguments, Requirements(toolchain, marks));
   if (const Arguments flags = skipping.ForClang(kept); !flags.empty()) AddQuietly(command.arguments, flags);
   command.arguments.insert(command.arguments.end(), kept.begin(), kept.end());

@@ -59,9 +59,10 @@ Result<> BecomeClang(std::string_view name, std::span<const char* const> argumen
     return std::ofstream(*twin) << note << '\n' << std::flush ? Result<>() : FailWithErrno(twin->native());
   }
   if (name.ends_with("tine-cc")) given.emplace(given.begin(), kAsCCompiler);
-  ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));
+  const Toolchain toolchain = Toolchain::AroundThisExecutable(1);
+  ClangCommand command = TRY(MakeClangCommand(toolchain, given));
   for (const std::string& warning : command.warnings) fmt::print(stderr, "tine-c++: warning: {}\n", warning);
-  TRY(MergeProfiles(given));
+  TRY(MergeProfiles(toolchain, given));
   int error = Exec(command.arguments);
   if (error == E2BIG) error = Exec(TRY(WithResponseFile(command.arguments)));
   errno = error;

@@ -81,7 +81,7 @@ Code PastCpuid(Address begin, ByteView prelude, Address after) {
 }  // namespace
 
 Result<> LinkSystemCallsDirectly(const std::filesystem::path& program, const ElfFile& elf,
-                                 std::span<const LinkedSection> sections) {
+                                 std::span<const LinkedSection> sections, const std::string& libc) {
   const auto room = std::ranges::find(sections, abi::kDetoursSection, &LinkedSection::name);
   if (room == sections.end()) return {};
   const Fd file = TRY(Fd::Open(program, O_WRONLY));
@@ -93,7 +93,7 @@ Result<> LinkSystemCallsDirectly(const std::filesystem::path& program, const Elf
     };
     Code detours = {room->range.begin + abi::kDetoursOffset};
     for (const LinkedSection& section : sections) {
-      if (!segment.Contains(section.range.begin) || !section.file.starts_with(TINE_LIBC "(")) continue;
+      if (!segment.Contains(section.range.begin) || !section.file.starts_with(libc + "(")) continue;
       const ByteView code = bytes.subspan(section.range.begin - segment.begin, section.range.size());
       for (const std::string_view slow : {kSyscall, kCpuid}) {
         for (const abi::Range offsets : FindPreludes(code, slow)) {

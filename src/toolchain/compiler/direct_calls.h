@@ -11,8 +11,9 @@
 
 namespace tine {
 
-// `elf` and `sections` are those of `program`. Calls that there is no room for still go by the signal.
+// `elf` and `sections` are those of `program`, and `libc` is the archive's path. Calls that there is no room for still
+// go by the signal.
 Result<> LinkSystemCallsDirectly(const std::filesystem::path& program, const ElfFile& elf,
-                                 std::span<const LinkedSection> sections);
+                                 std::span<const LinkedSection> sections, const std::string& libc);
 
 }  // namespace tine

@@ -22,8 +22,18 @@ TEST(LinkCommand, StampsOnlyAProgram) {
   EXPECT_EQ(CommandFor({"-o", "a.out", "--version"}).program, std::nullopt);
 }
 
+TEST(LinkCommand, ABundleSearchesTheHostsLibrariesAfterItsOwn) {
+  const Toolchain bundle("/opt/tine", "/opt/tine/lib/tine/root");
+  const std::string own = "-L" + bundle.root() + "/usr/lib/x86_64-linux-gnu";
+  const Arguments arguments = MakeLinkCommand(bundle, {}, {"-L/usr/lib64/", "-L/usr/lib", "-Lmine", own}).arguments;
+  const auto position = [&](std::string_view name) { return std::ranges::find(arguments, name) - arguments.begin(); };
+  EXPECT_LT(position("-Lmine"), position(own));
+  EXPECT_LT(position(own), position("-L/usr/lib"));
+  EXPECT_LT(position(own), position("-L/usr/lib64"));
+}
+
 TEST(LinkCommand, APartialLinkGetsNoRuntime) {
-  EXPECT_THAT(CommandFor({"-r", "a.o"}).arguments, testing::ElementsAre(Toolchain::Lld(), "-r", "a.o"));
+  EXPECT_THAT(CommandFor({"-r", "a.o"}).arguments, testing::ElementsAre(Toolchain("/opt/tine").Lld(), "-r", "a.o"));
 }
 
 }  // namespace

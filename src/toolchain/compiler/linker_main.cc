@@ -40,7 +40,7 @@ Result<int> RunLld(const Arguments& arguments, std::optional<llvm::StringRef> pr
   std::string error;
   const int exit_code =
       llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {std::nullopt, printed, std::nullopt}, 0, 0, &error);
-  if (exit_code < 0) return Fail(ErrorKind::kUnavailable, "{}: {} (is lld-19 installed?)", Toolchain::Lld(), error);
+  if (exit_code < 0) return Fail(ErrorKind::kUnavailable, "{}: {} (is lld-19 installed?)", arguments[0], error);
   return exit_code;
 }
 
@@ -157,7 +157,7 @@ Result<int> Link(std::span<const char* const> arguments) {
   }
   TRY(ReverseOldConstructors(*command.program, sections));
   TRY(Inspect(*command.program,
-              [&](const ElfFile& elf) { return LinkSystemCallsDirectly(*command.program, elf, sections); }));
+              [&](const ElfFile& elf) { return LinkSystemCallsDirectly(*command.program, elf, sections, toolchain.Libc()); }));
   TRY(RecordCommand(*command.program, toolchain.command()));
   const RtlDesign design =
       TRY(Inspect(*command.program, [&](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf); }));

@@ -66,7 +66,7 @@ bool Namesakes::IsTheLibrarys(std::string_view name) const {
     return definer.is_linked &&
            std::ranges::any_of(kZlibsFiles, [&](const Names& names) { return std::ranges::all_of(names, is_beside); });
   }
-  const std::array<std::string, 3> archives = {TINE_LIBC, toolchain_.SupportFile("libtine_guest.a"),
+  const std::array<std::string, 3> archives = {toolchain_.Libc(), toolchain_.SupportFile("libtine_guest.a"),
                                                toolchain_.SupportFile("libtine_support.a")};
   return std::ranges::any_of(archives, [&](const std::string& path) { return definer.file.starts_with(path + "("); });
 }

@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kUseFlag = "-fprofile-use=";
 
-Result<> MergeUnder(const fs::path& folder) try {
+Result<> MergeUnder(const Toolchain& toolchain, const fs::path& folder) try {
   const Fd lock = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
   if (flock(lock.get(), LOCK_EX) != 0) return FailWithErrno(folder.native());
   const fs::path merged = folder / "default.profdata";
@@ -35,7 +35,7 @@ Result<> MergeUnder(const fs::path& folder) try {
   const fs::path list_file = scratch.path() / "list";
   const fs::path draft = scratch.path() / "merged";
   if (!(std::ofstream(list_file) << list << std::flush)) return FailWithErrno(list_file.native());
-  if (!TRY(Process::Start({.arguments = {Toolchain::Profdata(), "merge", "-f", list_file, "-o", draft}}))
+  if (!TRY(Process::Start({.arguments = {toolchain.Profdata(), "merge", "-f", list_file, "-o", draft}}))
            .AwaitSuccess()) {
     return Fail(ErrorKind::kBadInput, "cannot merge the profiles under {}; remove any that is named above",
                 folder.native());
@@ -48,11 +48,11 @@ Result<> MergeUnder(const fs::path& folder) try {
 
 }  // namespace
 
-Result<> MergeProfiles(const Arguments& given) {
+Result<> MergeProfiles(const Toolchain& toolchain, const Arguments& given) {
   for (const std::string& argument : given) {
     std::error_code ignored;
     if (argument.starts_with(kUseFlag) && fs::is_directory(argument.substr(kUseFlag.size()), ignored)) {
-      TRY(MergeUnder(argument.substr(kUseFlag.size())));
+      TRY(MergeUnder(toolchain, argument.substr(kUseFlag.size())));
     }
   }
   return {};

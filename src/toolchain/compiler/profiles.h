@@ -7,6 +7,6 @@ namespace tine {
 
 // For -fprofile-use=FOLDER, clang reads FOLDER/default.profdata. This makes that from all the raw profiles under the
 // folder, if any of them is newer. Many compilers may do so at once.
-Result<> MergeProfiles(const Arguments& given);
+Result<> MergeProfiles(const Toolchain& toolchain, const Arguments& given);
 
 }  // namespace tine

@@ -12,19 +12,25 @@ using Arguments = std::vector<std::string>;
 class Toolchain {
  public:
   // `prefix` holds bin/, lib/tine/ and include/: the build folder, or a copy of those.
-  explicit Toolchain(std::filesystem::path prefix) : prefix_(std::move(prefix)) {}
+  explicit Toolchain(std::filesystem::path prefix, std::string root = "")
+      : prefix_(std::move(prefix)), root_(std::move(root)) {}
   // For a running executable that lies `depth` folders below the prefix.
   static Toolchain AroundThisExecutable(int depth);
 
-  static std::string Clang();
-  static std::string Lld();
-  static std::string Profdata();
+  // A bundle's own copy of the system: LLVM, and the C and C++ libraries with their headers, are at their usual paths
+  // below it. Empty if they are the host's.
+  const std::string& root() const { return root_; }
+  std::string Clang() const;
+  std::string Lld() const;
+  std::string Profdata() const;
+  std::string Libc() const;
   std::string command() const { return prefix_ / "bin/tine"; }
   std::string include_dir() const { return prefix_ / "include"; }
   std::string SupportFile(std::string_view name) const { return prefix_ / "lib/tine" / name; }
 
  private:
   std::filesystem::path prefix_;
+  std::string root_;
 };
 
 }  // namespace tine
