@@ -131,7 +131,7 @@ void CopyAuxiliaryVector(const Word* from, Word* to, const Elf64_Ehdr& loader) {
     if (type == AT_PHDR) *to = base + loader.e_phoff;
     if (type == AT_PHNUM) *to = loader.e_phnum;
     if (type == AT_ENTRY) *to = base + loader.e_entry;
-  } while (to++[-1] != AT_NULL);
+  } while (to++ [-1] != AT_NULL);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "base/disk_call.h"
@@ -67,7 +68,11 @@ Mapping::~Mapping() {
 
 Result<Mapping> Mapping::Of(const Fd& file, std::uint64_t size_bytes) {
   void* address = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
-  if (address == MAP_FAILED) return FailWithErrno("cannot map a file");
+  if (address == MAP_FAILED) {
+    rlimit limit{};
+    const bool is_limited = errno == ENOMEM && getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+    return FailWithErrno(is_limited ? "cannot map a file within `ulimit -v` (see `tine doctor`)" : "cannot map a file");
+  }
   Mapping mapping;
   mapping.bytes_ = {static_cast<std::uint8_t*>(address), size_bytes};
   return mapping;

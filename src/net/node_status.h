@@ -30,10 +30,11 @@ struct NodeStatus {
   LevelRange levels;             // At which that release can work.
   bool has_runs = false;         // It leads some, or has worked on some that are not over.
   bool is_saving_tasks = false;  // It is draining, and would lose work if it were stopped now.
+  std::string tool_trouble;      // Why it can confine no tool; or empty.
   TINE_FIELDS(ready, newest_incarnation, generation, bytes_sent, bytes_received, messages_sent, messages_received,
               connections, memory_bytes, peak_memory_bytes, trouble, waiting, needs_recover, vacant_seats, health,
               health_reason, cluster_file_is_fixed)
-  TINE_ADDED_FIELDS(release, levels, has_runs, is_saving_tasks)
+  TINE_ADDED_FIELDS(release, levels, has_runs, is_saving_tasks, tool_trouble)
 };
 
 }  // namespace tine

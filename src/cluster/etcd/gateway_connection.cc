@@ -41,7 +41,13 @@ struct GatewayConnection::Response {
   }
   std::string& body() { return parser.get().body(); }
   Result<nlohmann::json> Parse(std::string_view text) const {
-    return MarkFailure(TRY(ParseMessage(text)), method, parser.get().result_int());
+    const Result<nlohmann::json> message = ParseMessage(text);
+    if (!message && parser.get().result() == http::status::not_found) {
+      return Fail(ErrorKind::kUnavailable,
+                  "{}; if it is etcd, it needs `enable-grpc-gateway: true` in its configuration",
+                  message.error().message);
+    }
+    return MarkFailure(TRY(message), method, parser.get().result_int());
   }
 
   std::string method;

@@ -5,6 +5,7 @@
 #include "cluster/config/node_network.h"
 #include "cluster/node/crash_log.h"
 #include "cluster/node/roles.h"
+#include "execute/tool/confinement.h"
 
 namespace tine {
 namespace {
@@ -56,6 +57,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web, Mak
     status.health_reason = verdict.reason;
     status.has_runs = roles.engine().workload().runs > 0;
     status.is_saving_tasks = roles.engine().IsSavingTasks();
+    status.tool_trouble = WhyToolsCannotBeConfined();
     return status;
   });
   std::unique_ptr<Node> node(new Node(std::move(network), std::move(roles), std::move(web)));

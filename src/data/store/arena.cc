@@ -235,7 +235,13 @@ void Arena::Empty(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames fr
 bool Arena::Advise(SlabIndex index, Frames frames, int advice) const {
   while (frames != 0) {
     const Frames run = frames & ~(frames + LowestOf(frames));
-    if (madvise(At(OffsetOf(index, run)).data(), BytesOf(run), advice) != 0) return false;
+    const MutableByteView bytes(At(OffsetOf(index, run)).data(), BytesOf(run));
+    if (madvise(bytes.data(), bytes.size(), advice) != 0) {
+      if (advice != MADV_POPULATE_WRITE || errno != EINVAL) return false;
+      // Linux before 5.14 lacks it. A load makes a page of a shared file too.
+      for (std::size_t at = 0; at < bytes.size(); at += getpagesize())
+        std::ignore = +*static_cast<volatile std::uint8_t*>(&bytes[at]);
+    }
     frames &= ~run;
   }
   return true;

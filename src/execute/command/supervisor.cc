@@ -151,7 +151,7 @@ Result<> Supervisor::ExplainDeath() {
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
   const auto exit = static_cast<StarterExit>(WIFEXITED(status) ? WEXITSTATUS(status) : 0);
   if (exit == StarterExit::kCannotStart) {
-    return Fail(ErrorKind::kUnavailable, "a command could not start; Tine needs Linux 6.1 or later");
+    return Fail(ErrorKind::kUnavailable, "a command could not start; `tine doctor` on its host says why");
   }
   if (exit == StarterExit::kCannotFilter) {
     return Fail(ErrorKind::kUnavailable, "a command could not be sealed; this host must allow seccomp filters");

@@ -13,6 +13,7 @@
 #include "base/threads.h"
 #include "execute/sandbox/spawn.h"
 #include "execute/sandbox/turn_watch.h"
+#include "execute/sandbox/vsyscall.h"
 
 extern "C" const std::uint8_t tine_monitor_begin[], tine_monitor_end[];
 
@@ -62,19 +63,10 @@ class SandboxCount {
 };
 constinit SandboxCount sandbox_count;
 
-// A wild load from that page would succeed here, and fail the task on any other host. No process can unmap it.
-bool HostLetsVsyscallPageBeRead() {
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    if (line.starts_with("ffffffffff600000-ffffffffff601000 r")) return true;
-  }
-  return false;
-}
-
 std::string_view DescribeExit(monitor::Exit status) {
   switch (status) {
     case monitor::Exit::kCannotStart:
-      return "could not start; Tine needs Linux 6.1 or later";
+      return "could not start; `tine doctor` on its host says why";
     case monitor::Exit::kCannotFilter:
       return "could not be sealed; this host must allow seccomp filters";
     case monitor::Exit::kCannotMap:
@@ -104,8 +96,8 @@ Result<std::unique_ptr<MonitorProcess>> MonitorProcess::Spawn(const Files& files
   static const bool is_unfit = HostLetsVsyscallPageBeRead();
   if (is_unfit) {
     return Fail(ErrorKind::kUnavailable,
-                "a task could read this host's vsyscall page, and so get an answer that other hosts do not give; "
-                "boot it without `vsyscall=emulate`");
+                "a task could read this host's vsyscall page, and so get an answer that other hosts do not give; {}",
+                kIfVsyscallPageCanBeRead);
   }
   Pipe orders = TRY(Pipe::Make());
   Pipe reports = TRY(Pipe::Make());

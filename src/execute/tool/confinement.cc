@@ -25,8 +25,9 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t kAllAccess = 2 * LANDLOCK_ACCESS_FS_MAKE_SYM - 1;  // Of Landlock's first version.
 constexpr std::uint64_t kRunFile = LANDLOCK_ACCESS_FS_EXECUTE | LANDLOCK_ACCESS_FS_READ_FILE;
-constexpr std::array kSystemFolders = {"/bin",       "/lib",         "/lib64",         "/usr/bin",      "/usr/lib",
-                                       "/usr/lib64", "/usr/libexec", "/usr/local/bin", "/usr/local/lib"};
+constexpr std::array kSystemFolders = {
+    "/bin",       "/lib",         "/lib64",         "/usr/bin",       "/usr/lib",
+    "/usr/lib64", "/usr/libexec", "/usr/local/bin", "/usr/local/lib", "/usr/local/lib64"};
 
 // With any arguments, these reach only the process itself, its children, and what Landlock allows.
 constexpr std::string_view kHarmlessCalls =
@@ -48,6 +49,15 @@ Result<> Allow(const Fd& rules, const fs::path& path, std::uint64_t access) {
   return FailWithErrno("Landlock takes no rule for " + path.native());
 }
 
+Result<> AllowLibrariesIn(const Fd& rules, const fs::path& folder) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, ignored)) {
+    const bool is_library = entry.path().extension() == ".so" || entry.path().filename().native().contains(".so.");
+    if (is_library && entry.is_regular_file(ignored)) TRY(Allow(rules, entry.path(), kRunFile));
+  }
+  return {};
+}
+
 Result<> ConfineFiles(const fs::path& program) {
   const landlock_ruleset_attr handled{.handled_access_fs = kAllAccess};
   const Fd rules(static_cast<int>(syscall(SYS_landlock_create_ruleset, &handled, sizeof handled, 0)));
@@ -60,10 +70,7 @@ Result<> ConfineFiles(const fs::path& program) {
   TRY(Allow(rules, program, kRunFile));
   std::error_code ignored;
   if (const fs::path folder = fs::canonical(program, ignored).parent_path(); folder.filename() == "bin") {
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder.parent_path() / "lib", ignored)) {
-      const bool is_library = entry.path().extension() == ".so" || entry.path().filename().native().contains(".so.");
-      if (is_library && entry.is_regular_file(ignored)) TRY(Allow(rules, entry.path(), kRunFile));
-    }
+    for (const char* name : {"lib", "lib64"}) TRY(AllowLibrariesIn(rules, folder.parent_path() / name));
   }
   if (syscall(SYS_landlock_restrict_self, rules.get(), 0) != 0) return FailWithErrno("Landlock refuses to confine it");
   return {};
@@ -125,6 +132,13 @@ Result<> CheckOutOfReach(const fs::path& path) {
 }
 
 }  // namespace
+
+std::string WhyToolsCannotBeConfined() {
+  if (syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION) >= 0) return "";
+  if (errno == ENOSYS) return "the kernel has no Landlock, which came with Linux 5.13 and with RHEL 9.6";
+  if (errno == EOPNOTSUPP) return "the kernel has no Landlock until it is booted with `landlock` among those of `lsm=`";
+  return "there is no Landlock until the container's or the service's seccomp filter allows its three calls";
+}
 
 void KeepFromTools(const fs::path& path) {
   std::error_code error;

@@ -35,18 +35,28 @@ constexpr auto kLocalFileSystems =
     std::to_array<long>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, TMPFS_MAGIC,
                          RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC, kZfsMagic, kBcachefsMagic});
 
+bool IsLocal(const struct statfs& system) { return std::ranges::count(kLocalFileSystems, system.f_type) != 0; }
+
+std::string HostName() {
+  utsname host{};
+  uname(&host);
+  return host.nodename;
+}
+
 // Its first line is for people.
+std::string ClaimByName(const fs::path& place) {
+  const std::string machine = ReadSmallFile("/etc/machine-id").value_or("");
+  return fmt::format("{}:{}\n{}\n", HostName(), place.native(), HashBytes(AsBytes("tine " + machine)).Hex());
+}
+
 Result<std::string> OwnClaim(const fs::path& home) {
   struct statfs system{};
   if (statfs(home.c_str(), &system) != 0) return FailWithErrno(home.native());
-  if (std::ranges::count(kLocalFileSystems, system.f_type) != 0) return std::string(kLocalClaim);
-  utsname host{};
-  if (uname(&host) != 0) return FailWithErrno("cannot find this host's name");
+  if (IsLocal(system)) return std::string(kLocalClaim);
   std::error_code error;
   const fs::path place = fs::canonical(home, error);
   if (error) return Fail(ErrorKind::kUnavailable, "{}: {}", home.native(), error.message());
-  const std::string machine = ReadSmallFile("/etc/machine-id").value_or("");
-  return fmt::format("{}:{}\n{}\n", host.nodename, place.native(), HashBytes(AsBytes("tine " + machine)).Hex());
+  return ClaimByName(place);
 }
 
 Result<std::optional<std::string>> ReadClaim(const fs::path& home) {
@@ -88,6 +98,28 @@ Result<> ClaimForThisHost(const fs::path& home) {
   Result<> failure = FailWithErrno("cannot write " + path.native());
   if (file) unlink(path.c_str());
   return failure;
+}
+
+std::string OwnerOf(const fs::path& home) {
+  const std::string claim = ReadClaim(home).value_or(std::nullopt).value_or("");
+  const std::string host = claim.substr(0, claim.find_first_of(":\n"));
+  return host.empty() ? "no host" : claim == kLocalClaim ? host : Quoted(host);
+}
+
+bool IsOnLocalDisk(const fs::path& folder) {
+  std::error_code ignored;
+  struct statfs system{};
+  fs::path existing = fs::absolute(folder, ignored);
+  while (statfs(existing.c_str(), &system) != 0 && existing.has_relative_path()) existing = existing.parent_path();
+  return IsLocal(system);
+}
+
+std::string NameOfThisHost(const fs::path& folder) {
+  std::error_code ignored;
+  std::string name = HostName();
+  std::ranges::replace(name, '/', '_');
+  const std::string claim = ClaimByName(fs::weakly_canonical(fs::absolute(folder, ignored), ignored));
+  return fmt::format("{}-{:.8}", name, HashBytes(AsBytes(claim)).Hex());
 }
 
 }  // namespace tine

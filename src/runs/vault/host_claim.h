@@ -12,4 +12,12 @@ namespace tine {
 Result<> CheckHostClaim(const std::filesystem::path& home);
 Result<> ClaimForThisHost(const std::filesystem::path& home);
 
+// The host that has claimed it, for people.
+std::string OwnerOf(const std::filesystem::path& home);
+
+// For these two, the folder need not exist yet.
+bool IsOnLocalDisk(const std::filesystem::path& folder);
+// For a file: the host's name and eight digits. It differs wherever this host's claim of the folder would.
+std::string NameOfThisHost(const std::filesystem::path& folder);
+
 }  // namespace tine

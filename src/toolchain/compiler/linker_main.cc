@@ -156,8 +156,9 @@ Result<int> Link(std::span<const char* const> arguments) {
         "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
   }
   TRY(ReverseOldConstructors(*command.program, sections));
-  TRY(Inspect(*command.program,
-              [&](const ElfFile& elf) { return LinkSystemCallsDirectly(*command.program, elf, sections, toolchain.Libc()); }));
+  TRY(Inspect(*command.program, [&](const ElfFile& elf) {
+    return LinkSystemCallsDirectly(*command.program, elf, sections, toolchain.Libc());
+  }));
   TRY(RecordCommand(*command.program, toolchain.command()));
   const RtlDesign design =
       TRY(Inspect(*command.program, [&](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf); }));

@@ -48,6 +48,7 @@ add_executable(tine
   signal_commands.cc
   stepper.cc
   tests_command.cc
+  tool_warning.cc
   unlike_seeds.cc
   user_commands.cc
   user_file.cc

@@ -12,6 +12,7 @@
 #include "tools/cli/job.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/output_files.h"
+#include "tools/cli/tool_warning.h"
 #include "tools/client/interruption.h"
 #include "tools/client/private_cluster.h"
 
@@ -86,6 +87,7 @@ Result<ExitCode> Run(const Flags& flags) {
   TRY(DiscardEarlierReports(flags.destinations, flags.job));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
+  WarnIfToolsCannotStart(flags.job.program, flags.cluster);
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
   TRY(PrepareDestinations(destinations));
@@ -106,6 +108,7 @@ Result<ExitCode> Run(const Flags& flags) {
 Result<ExitCode> Submit(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
+  WarnIfToolsCannotStart(flags.job.program, flags.cluster);
   TRY(job.Store(*service, /*attended=*/false));
   const RunId run = TRY(job.Submit(*service));
   Console console;

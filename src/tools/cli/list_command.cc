@@ -9,6 +9,7 @@
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
+#include "tools/client/shared_home.h"
 #include "tools/report/diagnosis_text.h"
 #include "tools/report/json.h"
 #include "tools/report/morning.h"
@@ -240,6 +241,13 @@ Json ReportJson(const Findings& found) {
   return list;
 }
 
+void MentionOtherHomes(Console& console) {
+  const std::vector<OtherHome> homes = OtherHomes();
+  if (homes.empty()) return;
+  console.Say(fmt::format("tine: these are this host's runs; `tine ls` on {}{} lists others", homes.front().host,
+                          homes.size() > 1 ? ", or on " + Counted(homes.size() - 1, "more host") + "," : ""));
+}
+
 Result<ExitCode> List(const Flags& flags) {
   // A script that asks for all the runs should get them.
   const std::string age = flags.since.value_or(flags.json || !flags.night.empty() ? "all" : "24h");
@@ -261,6 +269,7 @@ Result<ExitCode> List(const Flags& flags) {
     if (!flags.failed) console.Print(kStdout, Table(found, console));
     console.Print(kStdout, Report(found, flags, console));
     if (older > 0 && !flags.since) console.Say(fmt::format("tine: --since all adds {}", Counted(older, "older run")));
+    if (flags.cluster.empty()) MentionOtherHomes(console);
   }
   TRY(console.status());
   if (flags.failed && !found.unread.empty()) {

@@ -9,6 +9,7 @@
 #include "tools/cli/console.h"
 #include "tools/cli/receipt.h"
 #include "tools/client/home.h"
+#include "tools/client/shared_home.h"
 #include "tools/image/host_tree.h"
 
 namespace tine {
@@ -39,7 +40,7 @@ Result<> CheckImage(const fs::path& path) {
 fs::path EmptyBenchPath() { return SupportFile("empty-bench"); }
 
 ListImages::ListImages(std::vector<fs::path> left_out) {
-  left_out.push_back(Home::DefaultFolder().value_or(""));
+  left_out.push_back(UsualFolder().value_or(Home::DefaultFolder().value_or("")));
   for (const fs::path& path : left_out) {
     if (std::error_code ignored; !path.empty()) {
       const fs::path real = fs::weakly_canonical(fs::absolute(path, ignored), ignored);

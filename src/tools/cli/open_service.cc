@@ -10,6 +10,7 @@
 #include "tools/cli/console.h"
 #include "tools/client/cluster_service.h"
 #include "tools/client/home.h"
+#include "tools/client/shared_home.h"
 #include "tools/client/standalone_service.h"
 #include "tools/replay/remaker.h"
 #include "tools/report/morning.h"
@@ -99,14 +100,20 @@ Result<std::string> HomeSettingForAnyShell(const std::string& cluster_folder) {
 }
 
 Result<RunId> ResolveRun(RunService& service, const std::string& text) {
+  const std::vector<OtherHome> other_homes = OtherHomes();
   // A whole id needs no list, which a cluster that has lost its quorum could not give.
-  const std::optional<RunId> whole = ParseRunId(text);
-  if (whole && text.size() >= kRunIdDigits) return *whole;
+  if (const std::optional<RunId> whole = ParseRunId(text); whole && text.size() >= kRunIdDigits) {
+    if (other_homes.empty()) return *whole;
+    const Result<RunSummary> here = service.Summarise(*whole);
+    if (!here && here.error().kind == ErrorKind::kNotFound) TRY(CheckIsInNone(other_homes, text));
+    return *whole;
+  }
   const std::vector<RunSummary> runs = TRY(service.ListSome({.id_prefix = text})).runs;
   std::vector<RunId> ids;
   std::ranges::transform(runs, std::back_inserter(ids), &RunSummary::id);
   const Result<RunId> found = FindRunId(text, ids);
   if (found || found.error().kind != ErrorKind::kNotFound) return found;
+  TRY(CheckIsInNone(other_homes, text));
   // A list does not say whether runs may have been lost. What the service says of an id that no run has does.
   const Result<Manifest> none = service.Describe(RunId{});
   if (none || none.error().kind == ErrorKind::kNotFound) return found;

@@ -10,6 +10,7 @@
 #include "base/small_file.h"
 #include "runs/run/run_id.h"
 #include "runs/vault/host_claim.h"
+#include "tools/client/shared_home.h"
 
 namespace tine {
 namespace {
@@ -18,11 +19,6 @@ constexpr char kGarbageNote[] = "has-garbage";
 // Commands that find the same damage together each let go for a moment, until one of them is alone.
 constexpr int kTriesToBeAlone = 40;
 constexpr std::chrono::milliseconds kPauseBetweenTries{25};
-
-std::filesystem::path PathFromEnvironment(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
 
 // Mends a vault that cannot be opened, unless somebody else is using it. Returns whether it was alone.
 Result<bool> MendIfAlone(const std::filesystem::path& folder, const Fd& in_use, bool migrates) {
@@ -88,9 +84,8 @@ void Sweep(const std::filesystem::path& folder, const std::function<bool(const s
 }  // namespace
 
 Result<std::filesystem::path> Home::DefaultFolder() {
-  if (auto folder = PathFromEnvironment("TINE_HOME"); !folder.empty()) return folder;
-  if (const auto data = PathFromEnvironment("XDG_DATA_HOME"); data.is_absolute()) return data / "tine";
-  if (const auto home = PathFromEnvironment("HOME"); !home.empty()) return home / ".local/share/tine";
+  if (const auto usual = UsualFolder()) return HomeOfThisHost(*usual);
+  if (const char* chosen = std::getenv("TINE_HOME"); chosen != nullptr && *chosen != '\0') return chosen;
   return Fail(ErrorKind::kBadInput, "there is nowhere to keep runs; set TINE_HOME to a folder");
 }
 

@@ -16,7 +16,7 @@ class Home {
   // Of the folder of a PrivateCluster.
   static constexpr const char* kNodesExtension = ".cluster";
 
-  // $TINE_HOME, or "tine" in the XDG data folder.
+  // $TINE_HOME, or else this host's in the XDG data folder: see shared_home.h.
   static Result<std::filesystem::path> DefaultFolder();
   static Result<std::unique_ptr<Home>> Open(const std::filesystem::path& folder);
   ~Home();

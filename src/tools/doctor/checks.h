@@ -32,6 +32,9 @@ struct Needs {
   ListedTools tools;
 };
 
+// Each call and setting that every job needs.
+Findings CheckLinux();
+// Runs a job and a command, and tries what only makes them faster.
 Findings CheckKernel();
 // The processors, the memory, and what ulimit, sysctl and the control group allow this process.
 Findings CheckLimits(const Needs& needs);

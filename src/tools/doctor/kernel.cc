@@ -1,5 +1,4 @@
 #include <sys/ptrace.h>
-#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,19 +13,25 @@ namespace {
 
 using enum Finding::Verdict;
 
+constexpr char kMendOthers[] = "mend the other checks that failed; if none did, look in the log of SELinux or AppArmor";
+
 Finding CheckSandbox() {
-  utsname system{};
-  uname(&system);
   const Result<> ran = RunProbe();
-  if (ran) return {"sandbox", kOk, fmt::format("a job forked and joined, on Linux {}", system.release)};
-  return {"sandbox", kFailed, fmt::format("a job cannot run on Linux {}: {}", system.release, ran.error().message),
-          "mend any limit below first. Tine needs Linux 6.1, /proc, seccomp filters, and vm.memfd_noexec below 2"};
+  if (ran) return {"sandbox", kOk, "a job forked and joined"};
+  return {"sandbox", kFailed, "a job cannot run: " + ran.error().message, kMendOthers};
+}
+
+Finding CheckCommands() {
+  const Result<> ran = RunProbeCommand();
+  if (ran) return {"commands", kOk, "a command ran as a test, and started a process"};
+  return {"commands", kFailed, "a command cannot run as a test: " + ran.error().message, kMendOthers};
 }
 
 Finding CheckHandOver() {
   if (HandOver::With([] {})) return {"hand-over", kOk, "a task and its node pass the turn on one core"};
-  return {"hand-over", kWarning, "each page fault of a task must wake another core, so short tasks are slower",
-          "use Linux 6.6 or later, outside any container that intercepts system calls"};
+  return {
+      "hand-over", kWarning, "each page fault of a task must wake another core, so short tasks are slower",
+      "results are the same; for speed, use Linux 6.6 or later, outside any container that intercepts system calls"};
 }
 
 // As `tine debug` does to reach a sandbox's debug registers.
@@ -52,6 +57,6 @@ Finding CheckWatchpoints() {
 
 }  // namespace
 
-Findings CheckKernel() { return {CheckSandbox(), CheckHandOver(), CheckWatchpoints()}; }
+Findings CheckKernel() { return {CheckSandbox(), CheckCommands(), CheckHandOver(), CheckWatchpoints()}; }
 
 }  // namespace tine::doctor

@@ -69,8 +69,17 @@ Finding CheckProcesses(const Needs& needs, const GroupLimits& group) {
 Finding CheckSizes() {
   for (const auto& [resource, flag] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_FSIZE, 'f')}) {
     if (SoftLimit(resource) == RLIM_INFINITY) continue;
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    std::string fix = fmt::format("ulimit -{} unlimited", flag);
+    if (limit.rlim_max != RLIM_INFINITY) fix += ", once its hard limit is gone from /etc/security/limits.conf";
+    if (std::getenv("SLURM_JOB_ID") != nullptr) {
+      fix = resource == RLIMIT_AS && limit.rlim_max != RLIM_INFINITY
+                ? "have Slurm's administrator set VSizeFactor=0, and limit memory with ConstrainRAMSpace=yes instead"
+                : fix + ", and give Slurm --propagate=NONE";
+    }
     return {"sizes", kFailed, fmt::format("`ulimit -{}` counts the huge sparse files that hold tasks' memory", flag),
-            fmt::format("ulimit -{} unlimited; under Slurm, also --propagate=NONE", flag)};
+            fix};
   }
   return {"sizes", kOk, "no limit on address space or on a file's size"};
 }

@@ -1,3 +1,4 @@
+#include "execute/tool/confinement.h"
 #include "execute/tool/tool_process.h"
 #include "tools/doctor/checks.h"
 
@@ -18,6 +19,10 @@ Result<> Try(const std::string& program, std::uint64_t most_bytes) {
 }  // namespace
 
 Findings CheckListedTools(const Needs& needs) {
+  if (const std::string why = WhyToolsCannotBeConfined(); !why.empty() && !needs.tools.programs.empty()) {
+    return {{"tools", Finding::Verdict::kWarning, why,
+             "until then, run benches that need a tool, as for a constrained randomize(), on other hosts"}};
+  }
   Findings findings;
   for (const std::string& program : needs.tools.programs) {
     const Result<> tried = Try(program, needs.memory_bytes / 2);
@@ -25,8 +30,8 @@ Findings CheckListedTools(const Needs& needs) {
       findings.push_back({"tools", Finding::Verdict::kOk, program + " starts, confined"});
     } else {
       findings.push_back({"tools", Finding::Verdict::kWarning, tried.error().message,
-                          "tasks that need it, as for a constrained randomize(), cannot run here until it is installed "
-                          "(apt install z3), and Linux has `landlock` in its `lsm=` and allows seccomp filters"});
+                          "tasks that need it, as for a constrained randomize(), cannot run here until that is mended; "
+                          "z3 is in Debian's and Ubuntu's packages, and in EPEL"});
     }
   }
   return findings;

@@ -65,7 +65,7 @@ Finding CheckSiteEtcd(const etcd::SiteEtcd& site) {
   }
   if (!problems.empty()) {
     return {"etcd", problems.size() == urls.size() ? kFailed : kWarning, fmt::to_string(fmt::join(problems, "; ")),
-            "start it, or correct [site_etcd] in cluster.toml"};
+            "start it, with its JSON gateway on, or correct [site_etcd] in cluster.toml"};
   }
   if (urls.size() == 1) {
     return {"etcd", kWarning, "the site's answers, but with one endpoint no second member can confirm what it says",

@@ -27,6 +27,19 @@ std::string Complaint(const fs::path& log) {
   return complaint;
 }
 
+Result<> RunIn(const ScratchFolder& folder, const std::vector<std::string>& job) {
+  const fs::path log = folder.path() / "log";
+  std::vector environment{"TINE_HOME=" + (folder.path() / "home").string()};
+  if (const char* folders = std::getenv("LD_LIBRARY_PATH"))
+    environment.push_back(fmt::format("LD_LIBRARY_PATH={}", folders));
+  std::vector<std::string> arguments = {ThisProgram(), "run",       "--slots",
+                                        "2",           "--timeout", std::to_string(kPatience.count())};
+  arguments.insert(arguments.end(), job.begin(), job.end());
+  const Process run = TRY(Process::Start({.arguments = arguments, .environment = std::move(environment), .log = log}));
+  if (run.AwaitSuccess()) return {};
+  return Fail(ErrorKind::kUnavailable, "{}", Complaint(log));
+}
+
 }  // namespace
 
 Result<> CompileProbe() {
@@ -38,18 +51,16 @@ Result<> CompileProbe() {
   return Fail(ErrorKind::kUnavailable, "{}", Complaint(log));
 }
 
-Result<> RunProbe() {
+Result<> RunProbe() { return RunIn(TRY(TemporaryFolder()), {SupportFile("probe")}); }
+
+Result<> RunProbeCommand() {
   const ScratchFolder folder = TRY(TemporaryFolder());
-  const fs::path log = folder.path() / "log";
-  std::vector environment{"TINE_HOME=" + (folder.path() / "home").string()};
-  if (const char* folders = std::getenv("LD_LIBRARY_PATH"))
-    environment.push_back(fmt::format("LD_LIBRARY_PATH={}", folders));
-  const Process run = TRY(Process::Start({.arguments = {ThisProgram(), "run", "--slots", "2", "--timeout",
-                                                        std::to_string(kPatience.count()), SupportFile("probe")},
-                                          .environment = std::move(environment),
-                                          .log = log}));
-  if (run.AwaitSuccess()) return {};
-  return Fail(ErrorKind::kUnavailable, "{}", Complaint(log));
+  const fs::path list = folder.path() / "tests.toml";
+  std::error_code error;
+  fs::copy_file(SupportFile("probe-command"), folder.path() / "probe", error);
+  if (error) return Fail(ErrorKind::kUnavailable, "{}: {}", SupportFile("probe-command").native(), error.message());
+  std::ofstream(list) << "[[test]]\nname = 'probe'\ncommand = ['./probe']\n";
+  return RunIn(folder, {"--tests", list});
 }
 
 }  // namespace tine::doctor

@@ -8,5 +8,6 @@ namespace tine::doctor {
 Result<> CompileProbe();
 // The copy that came with Tine.
 Result<> RunProbe();
+Result<> RunProbeCommand();
 
 }  // namespace tine::doctor

@@ -12,7 +12,7 @@ Finding CheckCompiler() {
   const Result<> compiled = CompileProbe();
   if (compiled) return {"compiler", kOk, "`tine c++` built a program with clang and lld"};
   return {"compiler", kWarning, "programs cannot be built here: " + compiled.error().message,
-          "apt install clang-19 lld-19 libstdc++-12-dev"};
+          "on Debian 12, apt install clang-19 lld-19 libstdc++-12-dev; elsewhere, use the whole of Tine's bundle"};
 }
 
 Finding CheckTool(const std::string& name, const std::string& package, Finding::Verdict if_missing,
