@@ -62,11 +62,11 @@ def can_run():
 class Slurm:
     """slurm("squeue") runs a command where Slurm is, in `cwd`. Leaving a `with` block ends every process there."""
 
-    def __init__(self, cwd, env):
+    def __init__(self, cwd, env, settings=""):
         self._cwd = cwd
         self._folder = Path(tempfile.mkdtemp())  # Not pytest's: the path of a socket must be short.
         config = self._folder / "slurm.conf"
-        config.write_text(CONFIG.format(user=pwd.getpwuid(os.geteuid()).pw_name, folder=self._folder, hosts=HOSTS))
+        config.write_text(CONFIG.format(user=pwd.getpwuid(os.geteuid()).pw_name, folder=self._folder, hosts=HOSTS) + settings)
         # Nothing here uses control groups, but slurmd insists on a plugin, and that for version 2 would call on systemd.
         (self._folder / "cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
         self._env = {k: v for k, v in env.items() if not k.startswith("SLURM")} | {"PATH": PATH, "SLURM_CONF": config}
