@@ -175,6 +175,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Tests that changed, and the test for each finding](changed-tests.md)
 - [How long the tests take](test-time.md)
 - [Installing, services and batch jobs](installing.md)
+- [One archive for a farm's hosts](bundle.md)
 
 **Measuring**
 
