@@ -54,6 +54,6 @@ def test_with_the_manuals_script_a_requeued_night_repeats_no_test_that_passed(ti
 
         wait_until(has_ended, "the job has run again")
         assert "has requeued this job" in log.read_text()
-        runs = json.loads(slurm("salloc", "--nodes", 1, "tine-slurm", "night", "tine", "ls", "--json").stdout)
-    assert [(run["status"], run["tests"]) for run in runs] == [("aborted", 2), ("ok", 1)], runs
+        listed = slurm("salloc", "--nodes", 1, "tine-slurm", "night", "tine", "ls").stdout
+    assert re.findall(r"^\w{15}  (\w+) .*\((\d) test", listed, re.M) == [("aborted", "2"), ("ok", "1")], listed
     assert [(tmp_path / "results" / name / "stdout.log").read_text() for name in ("short", "long")] == ["fine\n"] * 2

@@ -38,16 +38,13 @@ def test_linux_5_10_without_user_namespaces_gives_the_same_answers(tine, tmp_pat
             assert older.run("--seed", 1, EXAMPLES / example).answer == tine.run("--seed", 1, EXAMPLES / example).answer
 
 
-@pytest.mark.parametrize("call, error, remedy", [
-    ("close_range", errno.ENOSYS, "Linux 5.10"),
-    ("pidfd_open", errno.EPERM, "seccomp filter"),
-    ("seccomp", errno.ENOSYS, "CONFIG_SECCOMP_FILTER"),
-    ("memfd_create", errno.EPERM, "seccomp filter"),
-])
-def test_doctor_names_the_call_that_is_missing(call, error, remedy, tmp_path):
-    with Tine(tmp_path / "older", tine_without(tmp_path, f"{call}:{error}")) as older:
-        finding = findings_of(older)["linux"]
-    assert finding["verdict"] == "failed" and call in finding["found"] and remedy in finding["fix"], finding
+def test_doctor_names_each_call_that_is_missing_with_its_own_remedy(tmp_path):
+    lacks = [("pidfd_open", errno.EPERM, "seccomp filter"), ("close_range", errno.ENOSYS, "Linux 5.10"),
+             ("seccomp", errno.ENOSYS, "CONFIG_SECCOMP_FILTER"), ("memfd_create", errno.EPERM, "seccomp filter")]
+    with Tine(tmp_path / "older", tine_without(tmp_path, *(f"{call}:{error}" for call, error, _ in lacks))) as older:
+        findings = [finding for finding in json.loads(older("doctor", "--json").stdout) if finding["check"] == "linux"]
+    for (call, _, remedy), finding in zip(lacks, findings, strict=True):
+        assert finding["verdict"] == "failed" and call in finding["found"] and remedy in finding["fix"], finding
 
 
 @pytest.mark.parametrize("error, cause", [(errno.ENOSYS, "RHEL 9.6"), (errno.EOPNOTSUPP, "lsm="), (errno.EPERM, "seccomp filter")])

@@ -39,7 +39,8 @@ def run_on(tine, **options):
 def test_each_run_is_on_the_host_that_made_it_and_the_others_say_so(hosts, seed):
     draw, owners = random.Random(seed), {}
     if seed:  # As releases before 0.7.0 left it.
-        owners[run_on(hosts[first := draw.choice(HOSTS)], env={"TINE_HOME": usual_folder(hosts[first])})] = first
+        first = draw.choice(HOSTS)
+        owners[run_on(hosts[first], env={"TINE_HOME": usual_folder(hosts[first])})] = first
     for name in draw.choices(HOSTS, k=6):
         owners[run_on(hosts[name])] = name
         asker, run = draw.choice(HOSTS), draw.choice(list(owners))

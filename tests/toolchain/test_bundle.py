@@ -69,8 +69,8 @@ def test_with_nothing_of_the_hosts_it_builds_runs_and_shares_a_cluster_with_the_
 def test_the_readmes_job_needs_no_header_or_library_of_the_hosts(bundle, tine, tmp_path):
     example = Path(shutil.copytree(bundle / "share/doc/tine/examples/store_buffer", tmp_path / "example"))
     flags = "CXX=tine-c++ LINK=tine-c++ OPT_FAST=-O0 OPT_GLOBAL=-O0 OBJCACHE="
-    subprocess.run(["verilator", "--binary", "--timing", "tb.sv", "store_buffer.sv", "-MAKEFLAGS", flags, "-CFLAGS", "-MD",
-                    "-LDFLAGS", "-L/usr/lib/x86_64-linux-gnu -Wl,--dependency-file=link.txt"],
+    subprocess.run(["verilator", "--binary", "--timing", "tb.sv", "store_buffer.sv", "-MAKEFLAGS", flags,
+                    "-CFLAGS", "-w -Wp,-sys-header-deps", "-LDFLAGS", "-L/usr/lib/x86_64-linux-gnu -Wl,--dependency-file=link.txt"],
                    cwd=example, env=with_bad_libraries(bundle, tmp_path), check=True, stdout=subprocess.DEVNULL)
     read = "".join(file.read_text() for file in [*example.glob("obj_dir/*.d"), example / "obj_dir/link.txt"])
     assert "/root/usr/include/stdio.h" in read and "/root/usr/lib/x86_64-linux-gnu/libc.a" in read

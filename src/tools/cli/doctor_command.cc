@@ -65,9 +65,9 @@ Result<ExitCode> Examine(const Flags& flags) {
   if (!flags.config_file.empty()) config = TRY(NodeConfig::Load(flags.config_file));
   const doctor::Needs needs = TRY(NeedsOf(config));
   Findings findings;
-  for (const Findings& some : {doctor::CheckLinux(), doctor::CheckKernel(), doctor::CheckLimits(needs),
-                               doctor::CheckDisk(needs), doctor::CheckTools(needs), doctor::CheckListedTools(needs),
-                               config ? doctor::CheckNodeSetup(*config) : Findings()}) {
+  for (const Findings& some :
+       {doctor::CheckKernel(), doctor::CheckLimits(needs), doctor::CheckDisk(needs), doctor::CheckTools(needs),
+        doctor::CheckListedTools(needs), config ? doctor::CheckNodeSetup(*config) : Findings()}) {
     findings.insert(findings.end(), some.begin(), some.end());
   }
   flags.json ? PrintJson(findings) : PrintTable(findings);

@@ -33,7 +33,8 @@ Result<bool> CallsExecve(const std::filesystem::path& program) {
 }
 
 // Empty as soon as one node can, since the others then leave such tasks to it.
-std::string WhyNodesCannot(const ClientConfig& client) {
+Result<std::string> WhyNodesCannot(const std::string& cluster_folder) {
+  const ClientConfig client = TRY(ClientConfig::Load(cluster_folder));
   std::string why;
   for (std::size_t i = 0; i < std::min(kMostNodesAsked, client.cluster.nodes.size()); ++i) {
     const auto node = static_cast<NodeId>(i);
@@ -53,7 +54,7 @@ std::string WhyNodesCannot(const ClientConfig& client) {
 void WarnIfToolsCannotStart(const std::filesystem::path& program, const std::string& cluster_folder) {
   std::string why = cluster_folder.empty() ? WhyToolsCannotBeConfined() : "";
   if ((cluster_folder.empty() && why.empty()) || !CallsExecve(program).value_or(false)) return;
-  if (!cluster_folder.empty()) why = ClientConfig::Load(cluster_folder).transform(WhyNodesCannot).value_or("");
+  if (!cluster_folder.empty()) why = WhyNodesCannot(cluster_folder).value_or("");
   if (why.empty()) return;
   Console().Say(
       fmt::format("tine: warning: the job will be aborted if it starts a tool, as a constrained randomize() "

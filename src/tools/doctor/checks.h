@@ -34,7 +34,7 @@ struct Needs {
 
 // Each call and setting that every job needs.
 Findings CheckLinux();
-// Runs a job and a command, and tries what only makes them faster.
+// Those, then a job and a command, and what only makes them faster.
 Findings CheckKernel();
 // The processors, the memory, and what ulimit, sysctl and the control group allow this process.
 Findings CheckLimits(const Needs& needs);

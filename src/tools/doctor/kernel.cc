@@ -57,6 +57,13 @@ Finding CheckWatchpoints() {
 
 }  // namespace
 
-Findings CheckKernel() { return {CheckSandbox(), CheckCommands(), CheckHandOver(), CheckWatchpoints()}; }
+Findings CheckKernel() {
+  Findings findings = CheckLinux();
+  findings.push_back(CheckSandbox());
+  // Otherwise it would only be retried for a minute.
+  if (findings.front().verdict == kOk && findings.back().verdict == kOk) findings.push_back(CheckCommands());
+  findings.insert(findings.end(), {CheckHandOver(), CheckWatchpoints()});
+  return findings;
+}
 
 }  // namespace tine::doctor
