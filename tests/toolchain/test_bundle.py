@@ -1,5 +1,6 @@
 """The bundle works wherever it is put, on a host that has no library at all, and shares programs and clusters with the build."""
 
+import hashlib
 import os
 import random
 import re
@@ -101,6 +102,8 @@ def test_what_it_starts_gets_none_of_its_libraries_and_it_has_every_licence(bund
     licences = {file.name for file in (bundle / "share/doc/tine/licences").iterdir() if file.stat().st_size > 0}
     assert licences >= {"libc6", "libstdc++6", "libllvm19", "clang-19", "lld-19", "etcd-server", "libssl3", "libre2-dev", "README"}
     assert not (bundle / "share/doc/tine/journal").exists()
+    # Or ccache would take the compilers of two releases for one.
+    assert hashlib.sha256((bundle / "lib/tine/programs/tine-c++").read_bytes()).digest() in (bundle / "bin/tine-c++").read_bytes()
 
 
 @pytest.mark.parametrize("seed", range(4))
