@@ -30,8 +30,8 @@ becomes of the runs when the allocation ends.
 What etcd alone knew is lost: unfinished jobs, weights, and that a run was removed a moment before. At first the command started as soon as the nodes
 were ready, and a `tine ls` then showed none of 60 runs, and all of them half a second later. The script now waits for the list to settle.
 
-**`tine doctor`** runs a real job rather than listing the kernel features that the sandbox needs, since such a list goes stale, and a
-container's filter or a `ulimit` breaks it as surely as an old kernel. The sandbox's own errors already say what to do. The processor
+**`tine doctor`** runs a real job, since a list of kernel features goes stale, and a container's filter or a `ulimit` breaks
+the sandbox as surely as an old kernel. A failed job gave one remedy for every cause, though, so it also tries each call that farms' hosts lack. The processor
 cannot be checked in that way, as `tine` is itself built for x86-64-v3: one file is not, and it runs before any other code. Timing
 `fsync` can expose a disk that lies, but cannot prove one honest. Writing the memory check showed that a node's default budget, half the
 host's memory, ignored its control group; it no longer does.

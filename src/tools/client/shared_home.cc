@@ -34,7 +34,7 @@ std::optional<fs::path> UsualFolder() {
 }
 
 fs::path HomeOfThisHost(const fs::path& usual_folder) {
-  const fs::path own = usual_folder / kHostsFolder / NameOfThisHost(usual_folder);
+  fs::path own = usual_folder / kHostsFolder / NameOfThisHost(usual_folder);
   if (HasVault(own)) return own;
   // A shared one is never begun, since hosts that start together would all choose it.
   const bool may_serve = HasVault(usual_folder) || IsOnLocalDisk(usual_folder);

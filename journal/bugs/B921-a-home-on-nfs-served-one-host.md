@@ -1,0 +1,15 @@
+# B921: with a home folder on NFS, Tine worked on one host only
+
+**Status:** fixed
+
+**Found by:** a review of what Tine assumes of other software.
+
+**Showed:** On every other host, `tine run` and a direct start exited with 2 until `TINE_HOME` was set.
+
+**Cause:** All hosts had the same default home, which belongs to the first that uses it.
+
+**Fix:** Each further host gets a home inside it, and commands say which host has a run. See [bundle.md](../bundle.md).
+
+**Test:** `tests/commands/test_shared_home.py`.
+
+**Cost:** A host lists only its own runs.
