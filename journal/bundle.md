@@ -55,5 +55,5 @@ warns if the link kept `execve`, and does not refuse.
 
 ## What was not deleted
 
-Clusters of levels 6 and 7 were to go, to save some 100 lines. What is left of them is about a dozen conditions. The frozen clusters of `tests/releases` are at those levels and have jobs in flight, and
+Clusters of levels 6 and 7 were to go, to save some 100 lines. What is left of them is about a dozen conditions. Three frozen clusters of `tests/releases` are at those levels and have jobs in flight, and
 rule 18 of the contract promises them a rolling upgrade, so stored data does need that code.
