@@ -6,9 +6,12 @@
 
 **Showed:** with 60,000 small children behind a slow first one, the lead of three nodes of 128 MiB peaked at 83 to 99 MiB, where the test allows 80. The job still ended well, within `--memory`.
 
-**Cause:** Not known. Five builds from different points of the work on 0.7.0 each failed one to three runs of four. With twenty runs at once, all passed. 0.6.0 was not tried.
+**Cause:** Known only in part. On another host the peak was 67 to 76 MiB in about 30 runs: under load, with real-time priority, with the lead or the workers held to one core, and with huge pages for the heap.
+There the peak comes at the job's end, and not while results pile up. Of 58 MiB on the heap, sampled at each allocation, the root's steps take 12 (192 bytes each, and half as much again while their vector doubles),
+the lineage 11, unjoined results 6, results unpacked for a join 5, and recipes and write logs 10. What added 10 to 25 MiB on the first host was not found.
 
-**Fix:** None was tried.
+**Fix:** A result that waits for its join was counted as 512 bytes beside its own, and takes about 1,280; it is now counted so. Results are unpacked a 256th of `--memory` at a time. Those took 1 to 2 MiB off the peak.
+A smaller `Step`, with its rare fields behind a pointer, would take about 10.
 
 **Test:** that one, in `tests/bounds/test_memory_bounds.py`. Its limit and workload are unchanged, and it is expected to fail.
 

@@ -333,10 +333,11 @@ Result<Siblings> Attempt::Await(const Join& join) {
     CoreSeat::Take();
   }
   Siblings next{join.index};
-  for (std::uint64_t bytes = 0; !taken.empty() && bytes < kMostBytesUnpackedAtOnce; taken.pop_back()) {
+  const std::uint64_t most_bytes = BufferBytes(kMostBytesUnpackedAtOnce);
+  for (std::uint64_t bytes = 0; !taken.empty() && bytes < most_bytes; taken.pop_back()) {
     const TaskId child = id().task.Child(join.first_child + join.index + next.results.size());
     next.results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(taken.back(), child, reader_))));
-    bytes += UnpackedBytes(taken.back());
+    bytes += sizeof(TaskResult) + UnpackedBytes(taken.back());
     FollowPath(child, std::get<schedule::Answer>(taken.back()));
   }
   if (next.results.back()->outcome != tine::Outcome::kNeedsHeap) {

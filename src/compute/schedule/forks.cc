@@ -29,7 +29,8 @@ constexpr Duration kFirstRetryPause = 25ms;
 
 // What a result costs while it waits for its join. A small one's bytes are the least of that: it has a path, the node
 // of a map and two shared pointers, and the parent unpacks it to look ahead.
-constexpr std::uint64_t kBytesBesideAnswer = 512;
+constexpr std::uint64_t kBytesBesideAnswer = 1280;
+constexpr std::uint64_t kRoomPerLoan = 1024;
 constexpr std::uint64_t kLoansAlwaysAllowed = 4096;
 
 std::uint64_t SizeOf(const Ending& ending) {
@@ -110,7 +111,7 @@ void Forks::Release(const TaskId& parent) {
 bool Forks::MayLendToOthers() const {
   const std::uint64_t most_bytes = link_.options().result_bytes;
   return ready_bytes_ <= most_bytes &&
-         loans_.size() < std::max(most_bytes / kBytesBesideAnswer / 2, kLoansAlwaysAllowed);
+         loans_.size() < std::max(most_bytes / kRoomPerLoan, kLoansAlwaysAllowed);
 }
 
 std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std::uint32_t last) {
