@@ -43,7 +43,7 @@ The manual asked for 6.1 because that was Debian 12's. The newest call that had 
 The manual says 5.10, which is the oldest that was run.
 
 A tool still needs Landlock. Without it the only other confinement is a user namespace, which Ubuntu 24.04 restricts, so there is no fallback. Tine cannot know whether a job will start a tool. It
-warns if the link kept `execve`, and does not refuse.
+warns if the program has `execvp` or the like, and does not refuse. At first it looked for `execve`, which every Verilated model has, for `$system`.
 
 ## A home folder on NFS
 

@@ -52,7 +52,7 @@ def test_a_host_that_cannot_confine_a_tool_says_so_at_submission(error, cause, t
     with Tine(tmp_path / "older", tine_without(tmp_path, f"landlock_create_ruleset:{error}")) as older:
         said = older("run", compile_program(CLIENT)).stderr
         assert re.match(rf"tine: warning: .*starts a tool.*{cause}.*\ntine: run ", said), said
-        assert "warning" not in older("run", EXAMPLES / "hello").stderr
+        assert "starts a tool" not in older("run", EXAMPLES / "store_buffer").stderr
     assert "warning" not in tine("run", compile_program(CLIENT)).stderr
 
 

@@ -17,8 +17,11 @@ namespace {
 constexpr std::size_t kMostNodesAsked = 4;  // A job is aborted after as many leads.
 constexpr std::chrono::milliseconds kPatience{500};
 
-// Every way to start a program ends in this function, and the link drops it if nothing calls it.
-Result<bool> CallsExecve(const std::filesystem::path& program) {
+// Verilator starts its solver by the first. `system`, and what that calls, tell nothing: every model is linked with
+// them.
+constexpr std::string_view kStarters[] = {"execvp", "execlp", "execv", "execl", "execle", "posix_spawnp", "popen"};
+
+Result<bool> LinksStarter(const std::filesystem::path& program) {
   const Fd file = TRY(Fd::Open(program, O_RDONLY));
   std::deque<Bytes> parts;
   const ElfFile::Read read = [&](std::uint64_t offset, std::uint64_t size) -> Result<ByteView> {
@@ -29,7 +32,7 @@ Result<bool> CallsExecve(const std::filesystem::path& program) {
   ElfFile elf = TRY(ElfFile::ParseHeaders(std::filesystem::file_size(program, ignored), read));
   elf.loads.clear();
   TRY(elf.ReadContents(read, [](const ElfFile::Section&) { return false; }));
-  return std::ranges::count(elf.symbols, "execve", &ElfFile::Symbol::name) != 0;
+  return std::ranges::find_first_of(elf.symbols, kStarters, {}, &ElfFile::Symbol::name) != elf.symbols.end();
 }
 
 // Empty as soon as one node can, since the others then leave such tasks to it.
@@ -53,7 +56,7 @@ Result<std::string> WhyNodesCannot(const std::string& cluster_folder) {
 
 void WarnIfToolsCannotStart(const std::filesystem::path& program, const std::string& cluster_folder) {
   std::string why = cluster_folder.empty() ? WhyToolsCannotBeConfined() : "";
-  if ((cluster_folder.empty() && why.empty()) || !CallsExecve(program).value_or(false)) return;
+  if ((cluster_folder.empty() && why.empty()) || !LinksStarter(program).value_or(false)) return;
   if (!cluster_folder.empty()) why = WhyNodesCannot(cluster_folder).value_or("");
   if (why.empty()) return;
   Console().Say(
