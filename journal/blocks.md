@@ -11,4 +11,6 @@
 The link stores only each handle's place. The reader copies each block's variables under its instances' paths, with the block's number in the highest bits of their offsets. So names, waveforms, `diff` and conditions
 still see one model, and only the two places that turn an offset into an address know of blocks. The probe follows the handles at each sample.
 
+The test passes with Verilator 5.006 and 5.052. The latter's trace declarations hand each block to `initLib`, which made the reader give up the top's wires.
+
 **Left out:** a block's traced wires, and its forced or split signals. The probe has one buffer of traced values, and each instance would need its own.

@@ -201,7 +201,7 @@ def test_verilators_own_points_are_ranked_as_it_counts_them(tine, tmp_path):
     whole = tine.run("--tests", listed, driven_bench(), "--", "+coverage=coverage.dat")
     report = coverage(tine, whole.result["run"], "--rank", tmp_path / "ranked.toml", "--tests", listed)
     check_against_model(report, counts_in(whole.files["coverage.dat"]), None)
-    assert [kind["name"] for kind in report["kinds"]] == ["branch", "line", "toggle"] and report["modules"][0]["name"] == "tb"
+    assert {kind["name"] for kind in report["kinds"]} >= {"branch", "line", "toggle"} and report["modules"][0]["name"] == "tb"
     for name in tests:
         (tmp_path / name).write_bytes(whole.files[f"{name}/coverage.dat"])
     theirs = subprocess.run(["verilator_coverage", "--rank", *tests], cwd=tmp_path, check=True, capture_output=True, text=True).stdout

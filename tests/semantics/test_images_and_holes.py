@@ -45,7 +45,8 @@ int main(int argc, char** argv) {
     if (verb == "rename") result = rename("card.img", "moved.img");
     if (verb == "child") InChild([=] { write(file, "CHIL", 4); });
     if (verb == "map" || verb == "copy") {
-      char* mapped = static_cast<char*>(mmap(nullptr, 1, PROT_READ | PROT_WRITE, verb == "map" ? MAP_SHARED : MAP_PRIVATE, file, 0));
+      char* mapped = static_cast<char*>(mmap(nullptr, 1, PROT_READ, verb == "map" ? MAP_SHARED : MAP_PRIVATE, file, 0));
+      result = mprotect(mapped, 1, PROT_READ | PROT_WRITE);
       bytes[0] = mapped[0]++;
       munmap(mapped, 1);
     }

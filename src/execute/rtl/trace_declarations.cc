@@ -55,6 +55,7 @@ struct TraceDeclarations::Walk {
     static const RE2 kPassOn(R"(^ *(\w+)\(vlSelf, tracep, name, fidx, ([^,]+),)");
     static const RE2 kPushGiven(R"(PUSH_PREFIX\(tracep, name, VerilatedTracePrefixType::(\w+))");
     if (line.contains("tracep->declDTypeEnum(")) return true;  // It only names values.
+    if (line.contains("tracep->initLib(")) return true;        // A hierarchical block declares its own.
     std::string kind, code, name, rest;
     if (RE2::PartialMatch(line, kDeclare, &kind, &code, &name, &rest))
       return Declare(kind, ValueOf(code, c, i), name, rest, i);

@@ -134,7 +134,7 @@ long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int 
     if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;
     if (mapping.shared && mapping.may_write) TellOfWrite(mapping.file.path, HowWritten::kUpdate);
     if (mapping.file.kind == FileKind::kInput && !IsUsersFile(mapping.file) && access == abi::Access::kRead &&
-        !is_fixed && offset < mapping.file.input.size()) {
+        !is_fixed && !open->can_write() && offset < mapping.file.input.size()) {
       const Address first = mapping.file.input.begin + offset;
       // It may yet be written to, as a copy under /out.
       if (mapping.shared && !mapping.file.is_read_only()) {
