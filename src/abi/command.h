@@ -81,6 +81,8 @@ inline constexpr std::uint64_t kCheckSweep = 8;     // Where `cpuid` can fault, 
 // The option for a step of a test. Its outputs are all the files that it wrote, named from the root, with a copy for
 // each new link to a file. A kPassedName tells of each other change.
 inline constexpr std::uint64_t kPassesFilesOn = 1 << 16;
+// The option for a replay under a debugger. See abi/command_debugging.h.
+inline constexpr std::uint64_t kIsDebugged = 1 << 17;
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {
@@ -126,6 +128,7 @@ struct Message {
     kOwnPages = 14,      // Pages that the sending process may have written, for its next kExchange. They ascend.
     kExchange = 15,      // A Space. It has copied the last runs to or from the Exchange. The reply comes with the next.
     kPassedName = 16,    // An abi::PassedName. Sent at the end.
+    kStopped = 17,       // With kIsDebugged: a Stop, or the answer to a Request. The reply comes with the next Request.
   };
   static constexpr std::uint32_t kMostPayloadBytes = 64 << 10;
 

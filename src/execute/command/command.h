@@ -14,6 +14,8 @@
 
 namespace tine {
 
+class CommandDebugger;
+
 // Where a command goes on from. Its spec must be as it was then, and so must its LongFiles.
 struct CommandResumption {
   CommandState state;
@@ -42,6 +44,7 @@ struct CommandSpec {
   std::shared_ptr<const CommandResumption> from;  // Null for its start. Its `calls` are at most `stop_at_call`.
 
   std::uint64_t options = 0;  // See abi::command::kTraceCalls.
+  CommandDebugger* debugger = nullptr;
 };
 
 // These depend on the host.

@@ -44,7 +44,7 @@ Result<Fd> MakeSharedFile(const CommandSpec& spec, CommandHost& host) {
                          .max_ticks = spec.max_ticks.value_or(kNoLimit),
                          .stop_at_call = spec.stop_at_call.value_or(kNoLimit),
                          .entropy = host.DrawEntropy(),
-                         .options = spec.options,
+                         .options = spec.options | (spec.debugger != nullptr ? kIsDebugged : 0),
                          .is_resumed = spec.from ? 1U : 0U,
                          .may_store_pieces = host.long_files() != nullptr ? 1U : 0U};
   TRY(WriteLaunch(spec, launch, shared_file));

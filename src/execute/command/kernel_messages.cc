@@ -31,21 +31,20 @@ std::optional<T> TakeFront(ByteView& bytes) {
   return value;
 }
 
-// It may quote a command's names, which can have any bytes.
-std::string OneLine(ByteView text) {
+bool AddSentence(std::vector<std::string>& sentences, ByteView text) {
+  if (sentences.size() < kMostSentences) sentences.push_back(PrintableLine(text));
+  return true;
+}
+
+}  // namespace
+
+std::string PrintableLine(ByteView text) {
   std::string line;
   for (const std::uint8_t byte : text.first(std::min(text.size(), kMostSentenceBytes))) {
     line += byte >= ' ' && byte < 0x7f ? std::string(1, static_cast<char>(byte)) : fmt::format("\\x{:02x}", byte);
   }
   return line;
 }
-
-bool AddSentence(std::vector<std::string>& sentences, ByteView text) {
-  if (sentences.size() < kMostSentences) sentences.push_back(OneLine(text));
-  return true;
-}
-
-}  // namespace
 
 KernelMessages::KernelMessages(const CommandSpec& spec, CommandHost& host, const CommandProcesses& processes,
                                SlotFiles& files)
@@ -55,6 +54,7 @@ KernelMessages::KernelMessages(const CommandSpec& spec, CommandHost& host, const
 
 void KernelMessages::Reply(abi::command::Reply reply, PageExchange* exchange) {
   paused_at_.reset();
+  stopped_with_.reset();
   exchange_ = exchange;
   processes_.Reply(reply);
 }
@@ -107,9 +107,9 @@ Result<bool> KernelMessages::Obey(Message::Kind kind, ByteView payload) {
       return Fail(ErrorKind::kUnavailable,
                   "this host would not let a command {}; check its free memory, vm.max_map_count and its limit on "
                   "processes",
-                  OneLine(payload));
+                  PrintableLine(payload));
     case kTrace:
-      host_.Trace(OneLine(payload));
+      host_.Trace(PrintableLine(payload));
       return true;
     case kStorePiece:
     case kFetchPiece:
@@ -119,6 +119,10 @@ Result<bool> KernelMessages::Obey(Message::Kind kind, ByteView payload) {
       exchange_ = nullptr;
       paused_at_ = TakeFront<std::uint64_t>(payload);
       return paused_at_.has_value();
+    case kStopped:
+      if (spec_.debugger == nullptr) return false;
+      stopped_with_ = ToBytes(payload);
+      return true;
     case kOwnPages: {
       const auto pages = TakeFront<abi::command::Pages>(payload);
       return pages && exchange_ != nullptr && exchange_->OnOwnPages(*pages);
@@ -207,7 +211,7 @@ bool KernelMessages::End(ByteView payload) {
   has_ended_ = true;
   outcome_.ending = end->ending;
   outcome_.status = static_cast<int>(end->status);
-  outcome_.reason = OneLine(payload);
+  outcome_.reason = PrintableLine(payload);
   outcome_.calls = end->calls;
   outcome_.ticks = end->ticks;
   outcome_.digest = end->digest;

@@ -8,6 +8,9 @@
 
 namespace tine {
 
+// Text of a kernel's, which may quote a command's names, as one short line of printable characters.
+std::string PrintableLine(ByteView text);
+
 // Checks each message of a command's kernel, and does what it asks. One that breaks the protocol ends the command as
 // kFailed. See abi::command::Message.
 class KernelMessages {
@@ -21,6 +24,8 @@ class KernelMessages {
 
   // The count of its calls, if it is waiting for the reply to kPaused.
   std::optional<std::uint64_t> paused_at() const { return paused_at_; }
+  // The payload of a kStopped, if it is waiting for the reply to that.
+  const std::optional<Bytes>& stopped_with() const { return stopped_with_; }
   // Until it pauses again, `exchange` serves its pages. That may be null.
   void Reply(abi::command::Reply reply, PageExchange* exchange);
   void set_exchange(PageExchange* exchange) { exchange_ = exchange; }
@@ -47,6 +52,7 @@ class KernelMessages {
   SlotFiles& files_;
   PageExchange* exchange_ = nullptr;
   std::optional<std::uint64_t> paused_at_;
+  std::optional<Bytes> stopped_with_;
   bool has_ended_ = false;
   CommandOutcome outcome_;
   std::map<std::string, abi::command::Output> outputs_;

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <cstring>
+
 #include "base/error_code.h"
 #include "execute/command/starter.h"
 
@@ -36,7 +38,11 @@ Result<CommandOutcome> Supervisor::Run() {
   PlanCensus();
   TRY(spec_.from ? AwaitRestored() : Serve(/*may_pause=*/true));
   while (!messages_.has_ended()) {
-    if (std::exchange(is_pause_wanted_, false)) TRY(host_.WhilePaused(*this));
+    if (messages_.stopped_with()) {
+      TRY(TellDebugger());
+    } else if (std::exchange(is_pause_wanted_, false)) {
+      TRY(host_.WhilePaused(*this));
+    }
     TRY(status_);
     TRY(SetField(offsetof(Launch, pause_is_wanted), false));
     messages_.Reply(Reply::kGoOn, nullptr);
@@ -52,7 +58,7 @@ Result<CommandOutcome> Supervisor::Run() {
 }
 
 Result<> Supervisor::Serve(bool may_pause) {
-  while (!messages_.has_ended() && !messages_.paused_at()) {
+  while (!messages_.has_ended() && !messages_.paused_at() && !messages_.stopped_with()) {
     TRY(CheckNotStopped());
     if (Clock::now() >= next_census_) TRY(Watch());
     if (may_pause && Clock::now() >= next_ask_) TRY(AskForPause());
@@ -79,7 +85,7 @@ Result<> Supervisor::AwaitRestored() {
 Result<> Supervisor::AskForPause() {
   next_ask_ = Clock::now() + kLongestSleep;
   if (!is_pause_wanted_) {
-    if (!host_.WantsPause()) return {};
+    if (!host_.WantsPause() && !(spec_.debugger != nullptr && TRY(spec_.debugger->WantsStop()))) return {};
     is_pause_wanted_ = true;
     TRY(SetField(offsetof(Launch, pause_is_wanted), true));
   }
@@ -108,6 +114,31 @@ Result<CommandState> Supervisor::Save(const SaveBlob& save) {
     return save(bytes);
   }));
   return state;
+}
+
+// A pause that was wanted is asked for again, if it still is.
+Result<> Supervisor::TellDebugger() {
+  is_pause_wanted_ = false;
+  const Bytes payload = *messages_.stopped_with();
+  Stop stop;
+  if (payload.size() < sizeof stop) return Fail(ErrorKind::kAbort, "the test's kernel sent a malformed stop");
+  std::memcpy(&stop, payload.data(), sizeof stop);
+  TRY(spec_.debugger->OnStop(stop, PrintableLine(ByteView(payload).subspan(sizeof stop)), *this));
+  return WriteRequest({.kind = Request::Kind::kGoOn}, {});
+}
+
+Result<Bytes> Supervisor::Ask(Request request, ByteView following) {
+  TRY(WriteRequest(request, following));
+  messages_.Reply(Reply::kGoOn, nullptr);
+  TRY(Serve(/*may_pause=*/false));
+  if (messages_.stopped_with() && !messages_.has_ended()) return *messages_.stopped_with();
+  return Fail(ErrorKind::kAbort, "the command did not answer its debugger: {}", messages_.outcome().reason);
+}
+
+Result<> Supervisor::WriteRequest(Request request, ByteView following) const {
+  request.following_bytes = following.size();
+  TRY(shared_file_.WriteAt(kExchangeOffset, BytesOf(request)));
+  return shared_file_.WriteAt(kExchangeOffset + sizeof request, following);
 }
 
 Result<> Supervisor::CheckNotStopped() const {

@@ -2,12 +2,13 @@
 
 #include <atomic>
 
+#include "execute/command/command_debugger.h"
 #include "execute/command/kernel_messages.h"
 
 namespace tine {
 
 // Serves, measures and pauses a command's processes, from their start to their end.
-class Supervisor final : private PausedCommand {
+class Supervisor final : private PausedCommand, private StoppedCommand {
  public:
   Supervisor(const CommandSpec& spec, CommandHost& host, const Fd& shared_file, CommandProcesses& processes,
              const std::atomic<bool>& is_stopped);
@@ -18,11 +19,14 @@ class Supervisor final : private PausedCommand {
  private:
   using Clock = std::chrono::steady_clock;
 
-  // Until the kernel has paused or ended. If `may_pause`, the host is asked whether it should.
+  // Until the kernel has paused, stopped or ended. If `may_pause`, the host is asked whether it should.
   Result<> Serve(bool may_pause);
   Result<> AwaitRestored();
   Result<> AskForPause();
   Result<CommandState> Save(const SaveBlob& save) override;
+  Result<> TellDebugger();
+  Result<Bytes> Ask(abi::command::Request request, ByteView following) override;
+  Result<> WriteRequest(abi::command::Request request, ByteView following) const;
 
   Result<> CheckNotStopped() const;
   // Returns how many processes there are.

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "execute/command/command_debugger.h"
 #include "execute/command/command_run.h"
 #include "execute/command/image_index.h"
 #include "execute/task/command_line.h"
@@ -64,6 +65,11 @@ Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheck
   return result;
 }
 
+CommandDebugger* CommandAttempt::debugger() const {
+  CommandDebugger* const debugger = context_.command_debugger;
+  return debugger != nullptr && debugger->part() == (step_ != nullptr ? step_->name : "") ? debugger : nullptr;
+}
+
 Result<CommandSpec> CommandAttempt::Describe() {
   const CommandPlace& place = *test_.list()->commands;
   kernel_ = TRY(context_.images->ReadKernel(place.kernel, blobs_));
@@ -76,6 +82,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
                       .max_ticks = test_.setup().max_ticks,
                       .outputs = OutputGlobsOf(test_, command())};
   if (step_ != nullptr) spec.options = abi::command::kPassesFilesOn;
+  spec.debugger = debugger();
   TRY(AddImages(spec));
   return spec;
 }
@@ -114,7 +121,7 @@ Result<CommandOutcome> CommandAttempt::RunToEnd(CommandSpec spec, const std::sto
 Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
   if (!test_.setup().timeout) return {};
   const std::optional<TimeoutMark> logged = TRY(host_.log().NextTimeout([] { return std::optional<TimeoutMark>(); }));
-  is_timeout_open_ = !logged;
+  is_timeout_open_ = !logged && debugger() == nullptr;
   if (is_timeout_open_) spec.timeout = *test_.setup().timeout - (step_ != nullptr ? step_->spent : 0ns);
   if (logged && logged->stops_at_next) spec.stop_at_call = logged->slices;
   if (spec.from && spec.from->state.calls > spec.stop_at_call.value_or(abi::kNoLimit)) {
@@ -169,7 +176,10 @@ Result<> CommandAttempt::ReadImage(std::size_t image, std::uint64_t offset, Muta
 
 std::array<std::uint8_t, 32> CommandAttempt::DrawEntropy() { return test_.RandomSource(/*calls=*/0).bytes; }
 
-Result<> CommandAttempt::AddText(abi::Stream stream, ByteView text) { return test_.AddOwnText(stream, text); }
+Result<> CommandAttempt::AddText(abi::Stream stream, ByteView text) {
+  if (debugger() != nullptr) debugger()->OnText(stream, text);
+  return test_.AddOwnText(stream, text);
+}
 
 Result<> CommandAttempt::StartOutput(const std::string& name, std::uint64_t size) {
   TRY(MakeRoom(name.size()));

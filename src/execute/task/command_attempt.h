@@ -29,6 +29,7 @@ class CommandAttempt final : private CommandHost {
 
  private:
   const CommandSetup& command() const { return *test_.setup().command; }
+  CommandDebugger* debugger() const;  // Null unless one wants this part of the test.
 
   Result<CommandSpec> Describe();
   Result<> AddImages(CommandSpec& spec);

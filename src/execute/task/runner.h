@@ -13,6 +13,7 @@
 
 namespace tine {
 
+class CommandDebugger;
 class Inspector;
 struct Resumption;
 class SharedImages;
@@ -35,6 +36,7 @@ struct RunContext {
   std::shared_ptr<InlineResults> inline_results = MakeInlineResults();
   // In a replay: an output of that test's that the run still has, by its name in the record.
   std::function<std::optional<FileRef>(const TaskId&, const std::string&)> saved_output = nullptr;
+  CommandDebugger* command_debugger = nullptr;  // In place of an inspector, for a command or a step.
 };
 
 // Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its

@@ -5,6 +5,7 @@ add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                cpu/code_cache.cc cpu/decoder.cc cpu/emulation.cc cpu/engine.cc cpu/fetch.cc cpu/function_table.cc cpu/sweep.cc
                cpu/registers.cc
                cpu/switch.cc cpu/translator.cc cpu/x87.cc
+               debug/requests.cc debug/stops.cc debug/unseen_files.cc debug/watches.cc
                memory/address_space.cc memory/memory_calls.cc memory/opened_code.cc memory/user.cc
                process/clocks.cc process/dispatch.cc process/exec.cc process/futex.cc process/identity_calls.cc
                process/life_calls.cc process/loader.cc process/machine.cc process/main_loop.cc process/process.cc

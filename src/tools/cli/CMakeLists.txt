@@ -6,6 +6,7 @@ add_executable(tine
   cluster_change_commands.cc
   cluster_command.cc
   command_line.cc
+  command_target.cc
   completion_command.cc
   console.cc
   dashboard_command.cc

@@ -5,6 +5,7 @@
 #include "execute/task/step_record.h"
 #include "execute/task/test_list.h"
 #include "tools/cli/command_line.h"
+#include "tools/cli/command_target.h"
 #include "tools/cli/delivery.h"
 #include "tools/cli/open_past.h"
 #include "tools/cli/open_service.h"
@@ -22,6 +23,7 @@ struct Flags {
   std::optional<std::string> task;
   std::optional<StepNumber> step;
   WhenFlags when;
+  CommandFlags command;
   std::filesystem::path out_folder;
 };
 
@@ -151,7 +153,8 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
   TRY(CheckWasForked(*saved, session.target.task, console));
   const std::unique_ptr<PastRun> past =
       TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));
-  const GdbSessionEnd end = TRY(DebugAt(flags.when, *past, session, console));
+  const std::optional<CommandSession> command = TRY(FindCommandToDebug(*past, session, flags.command, flags.when));
+  const GdbSessionEnd end = TRY(command ? DebugCommand(*past, *command) : DebugAt(flags.when, *past, session, console));
 
   if (session.run_to_end) {
     if (!end.result) return Fail(ErrorKind::kCancelled, "the task was stopped before its end, so it has no files");
@@ -172,6 +175,10 @@ void AddDebugCommand(CommandLine& command_line) {
   command.add_option("--step", flags->step, "Stop in the joining task, just after this join")->type_name("K");
   AddWhenOptions(command, flags->when);
   command.get_option("--step")->excludes("--time")->excludes("--end");
+  command.add_option("--process", flags->command.process, "Of a command: this one, rather than the one that failed")
+      ->type_name("NAME|PID");
+  command.add_option("--part", flags->command.part, "Of a bench with steps: this command, rather than the bench")
+      ->check(CLI::IsMember({"before", "after"}));
   command.add_option("--out", flags->out_folder, "After gdb, run the task to its end and save its files here")
       ->type_name("DIR");
   AddClusterOption(command, flags->cluster);

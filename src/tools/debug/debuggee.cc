@@ -102,6 +102,13 @@ Result<std::optional<PastTask::Start>> Debuggee::CheckpointAfter(std::chrono::na
   return replayer_.last_taken();
 }
 
+RegisterHomes Debuggee::register_homes() const {
+  return {.general = {reinterpret_cast<std::uint8_t*>(&tracer().registers()), sizeof tracer().registers()},
+          .vectors = tracer().vector_state().bytes,
+          .thread_pointer = thread_pointer(),
+          .gs_base = abi::kMarksOffset};
+}
+
 std::chrono::nanoseconds Debuggee::checkpoint_cost() const {
   const std::chrono::nanoseconds cost = replayer_.last_cost().count() > 0 ? replayer_.last_cost() : guessed_cost_;
   return std::max<std::chrono::nanoseconds>(cost, std::chrono::microseconds(200));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "execute/task/inspector.h"
+#include "tools/debug/gdb_registers.h"
 #include "tools/debug/insistent_timer.h"
 #include "tools/debug/pause.h"
 #include "tools/debug/progress_meter.h"
@@ -43,6 +44,7 @@ class Debuggee final : private Inspector {
   Tracer& tracer() const { return subject_->sandbox.tracer(); }
   Watchpoints& watchpoints() { return *watchpoints_; }
   abi::Address thread_pointer() const { return subject_->sandbox.thread_pointer(); }
+  RegisterHomes register_homes() const;
   const ProgressMeter& progress() const { return *progress_; }
   std::uint64_t trap_count() const { return trap_count_; }
   std::chrono::nanoseconds processor_time() const { return subject_->sandbox.cpu_time(); }

@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
+#include <csignal>
 #include <numeric>
 
 namespace tine {
@@ -24,7 +26,11 @@ std::optional<std::string> GdbLink::Receive() {
       late_interrupt_ |= unread_.find(kInterrupt) < begin;
       unread_.erase(0, end + kTrailerBytes);
       if (acknowledging_) Write("+");
-      return packet;
+      if (packet.starts_with("qSupported")) reads_xml_ = packet.contains("xmlRegisters=");
+      if (packet != "QStartNoAckMode") return packet;
+      Send("OK");
+      acknowledging_ = false;
+      continue;
     }
     if (!ReadMore(0)) return std::nullopt;
   }
@@ -32,6 +38,12 @@ std::optional<std::string> GdbLink::Receive() {
 
 void GdbLink::Send(std::string_view packet) {
   Write(fmt::format("${}#{:02x}", packet, std::accumulate(packet.begin(), packet.end(), 0U) % 256));
+}
+
+void GdbLink::Say(std::string_view line) { Send("O" + ToHex(AsBytes(fmt::format("tine: {}\n", line)))); }
+
+void GdbLink::ReplyToMonitor(const Result<std::string>& text) {
+  Send(ToHex(AsBytes((text ? *text : "error: " + text.error().message) + "\n")));
 }
 
 GdbLink::News GdbLink::Poll() {
@@ -52,6 +64,28 @@ void GdbLink::Write(std::string_view bytes) {
     if (size < 0) return;
     bytes.remove_prefix(size);
   }
+}
+
+int GdbSignal(int signal) {
+  constexpr int kUnknown = 143, kOf32 = 77, kOf33 = 45, kOf64 = 78;
+  if (signal >= 32 && signal <= 64) return signal == 32 ? kOf32 : signal == 64 ? kOf64 : kOf33 + signal - 33;
+  constexpr std::array kByGdbNumber = {
+      0,       SIGHUP, SIGINT,  SIGQUIT, SIGILL,    SIGTRAP, SIGABRT,  0,       SIGFPE,  SIGKILL, SIGBUS,
+      SIGSEGV, SIGSYS, SIGPIPE, SIGALRM, SIGTERM,   SIGURG,  SIGSTOP,  SIGTSTP, SIGCONT, SIGCHLD, SIGTTIN,
+      SIGTTOU, SIGIO,  SIGXCPU, SIGXFSZ, SIGVTALRM, SIGPROF, SIGWINCH, 0,       SIGUSR1, SIGUSR2, SIGPWR};
+  const auto found = std::ranges::find(kByGdbNumber, signal);
+  return found == kByGdbNumber.end() ? kUnknown : static_cast<int>(found - kByGdbNumber.begin());
+}
+
+std::string PartForGdb(std::string_view whole, std::string_view range) {
+  const std::uint64_t offset = std::min(TakeHexField(range), whole.size());
+  const std::string_view part = whole.substr(offset, std::min(TakeHexField(range), GdbLink::kMostPacketBytes / 4));
+  std::string reply = offset + part.size() == whole.size() ? "l" : "m";
+  for (const char byte : part) {
+    const bool is_special = std::string_view("$#}*").contains(byte);
+    reply += is_special ? std::string{'}', static_cast<char>(byte ^ 0x20)} : std::string{byte};
+  }
+  return reply;
 }
 
 std::string ToHex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }

@@ -17,9 +17,14 @@ class GdbLink {
 
   // Waits for the next packet. Nothing, once gdb has gone.
   std::optional<std::string> Receive();
-  // `packet` must not hold any of $ # } *. If gdb has gone, Receive will say so.
+  // `packet` must not hold any of $ # } *, but as PartForGdb escapes them. If gdb has gone, Receive will say so.
   void Send(std::string_view packet);
-  void StopAcknowledging() { acknowledging_ = false; }
+  // While gdb is waiting for a stop.
+  void Say(std::string_view line);
+  // To a `monitor` command.
+  void ReplyToMonitor(const Result<std::string>& text);
+  // One that was built without expat does not, and so lacks the target description and the list of libraries.
+  bool reads_xml() const { return reads_xml_; }
 
   // While the task runs. It never waits.
   enum class News : std::uint8_t { kNone, kInterrupt, kGone };
@@ -34,8 +39,14 @@ class GdbLink {
   Fd socket_;
   std::string unread_;
   bool acknowledging_ = true;
+  bool reads_xml_ = false;
   bool late_interrupt_ = false;
 };
+
+// gdb has numbers of its own.
+int GdbSignal(int signal);
+// The reply to a qXfer, whose packet ends in `range`.
+std::string PartForGdb(std::string_view whole, std::string_view range);
 
 std::string ToHex(ByteView bytes);
 Bytes FromHex(std::string_view text);

@@ -8,11 +8,15 @@
 #include <csignal>
 
 #include "base/scratch_folder.h"
+#include "tools/debug/gdb_link.h"
+#include "tools/debug/installed_gdb.h"
 
 extern "C" const std::uint8_t tine_gdb_setup_begin[], tine_gdb_setup_end[];
 
 namespace tine {
 namespace {
+
+constexpr char kNoSocket[] = "cannot make a socket for gdb";
 
 // A socket in a folder that only this user can enter. The folder goes with this object.
 class Rendezvous {
@@ -25,7 +29,7 @@ class Rendezvous {
     listener_ = Fd(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
     if (bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
         listen(listener_.get(), 1) != 0) {
-      return FailWithErrno("cannot make a socket for gdb");
+      return FailWithErrno(kNoSocket);
     }
     return address.sun_path;
   }
@@ -41,44 +45,47 @@ class Rendezvous {
   Fd listener_;
 };
 
-Result<Fd> FileHolding(ByteView bytes) {
-  Fd file = TRY(Fd::InMemory("tine-debug", bytes.size()));
-  TRY(file.WriteAt(0, bytes));
-  return file;
-}
-
-std::string PathOf(const Fd& file) { return fmt::format("/proc/{}/fd/{}", getpid(), file.get()); }
-
-// The name of a function in gdb_setup.py.
-std::string_view WayToUsersCode(const DebugTarget& target, const Pause& first) {
-  if (first.why == Pause::Why::kFailure || first.why == Pause::Why::kEnd) return "stay";
-  if (first.is_in_test) return "run_into_test";
-  if (first.why == Pause::Why::kStart) return target.task.is_root() ? "run_to_main" : "run_to_closure";
-  return first.why == Pause::Why::kJoined || first.why == Pause::Why::kEvaluated ? "return_from_join" : "stay_in_join";
-}
+// For a gdb that cannot connect to a socket: what it is to run instead, with one as its descriptor 3.
+constexpr char kRelay[] = "| cat <&3 & cat >&3; kill $! 2>/dev/null";
 
 }  // namespace
+
+Result<FileForGdb> FileForGdb::Holding(ByteView bytes) {
+  Fd file = TRY(Fd::InMemory("tine-debug", bytes.size()));
+  TRY(file.WriteAt(0, bytes));
+  return FileForGdb(std::move(file));
+}
+
+std::string FileForGdb::path() const { return fmt::format("/proc/{}/fd/{}", getpid(), file_.get()); }
 
 GdbProcess::GdbProcess() : on_interrupt_(std::signal(SIGINT, SIG_IGN)) {}
 GdbProcess::~GdbProcess() { std::signal(SIGINT, on_interrupt_); }
 
-Result<std::unique_ptr<GdbProcess>> GdbProcess::Start(const Program& program, const DebugTarget& target,
-                                                      const Pause& first, const std::vector<std::string>& arguments) {
+Result<std::unique_ptr<GdbProcess>> GdbProcess::Start(const Setup& setup, const std::vector<std::string>& arguments) {
+  const InstalledGdb installed = TRY(InstalledGdb::Find());
   std::unique_ptr<GdbProcess> gdb(new GdbProcess);
-  gdb->program_ = TRY(FileHolding(program.elf().file));
-  gdb->setup_ = TRY(FileHolding({tine_gdb_setup_begin, tine_gdb_setup_end}));
+  gdb->setup_ = TRY(FileForGdb::Holding({tine_gdb_setup_begin, tine_gdb_setup_end}));
   Rendezvous rendezvous;
-  const std::string setup =
-      fmt::format("python tine = {{}}; exec(open('{}').read(), tine); tine['begin']('{}', '{}', tine['{}'])",
-                  PathOf(gdb->setup_), PathOf(gdb->program_), TRY(rendezvous.Listen()), WayToUsersCode(target, first));
+  Fd relayed;
+  if (!installed.can_connect_to_socket()) {
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) return FailWithErrno(kNoSocket);
+    gdb->socket_ = Fd(ends[0]);
+    relayed = Fd(ends[1]);
+  }
+  // The words may be a command's, and have any bytes.
+  std::string call = fmt::format("python tine = {{}}; exec(open('{}').read(), tine); tine['{}']('{}'",
+                                 gdb->setup_->path(), setup.function, relayed ? kRelay : TRY(rendezvous.Listen()));
+  for (const std::string& word : setup.words) call += fmt::format(", tine['from_hex']('{}')", ToHex(AsBytes(word)));
 
   // The program may be anybody's, so gdb must not run the scripts that it could name.
-  Command command{.arguments = {TRY(FindProgram("gdb", "gdb")), "-q", "-iex", "set auto-load python-scripts off",
-                                "-iex", "set auto-load gdb-scripts off", "-ex", setup},
-                  .die_with_thread = true};
+  Command command{.arguments = {installed.path, "-q", "-iex", "set auto-load python-scripts off", "-iex",
+                                "set auto-load gdb-scripts off", "-ex", call + ")"},
+                  .die_with_thread = true,
+                  .third = relayed.get()};
   std::ranges::copy(arguments, std::back_inserter(command.arguments));
   gdb->process_ = TRY(Process::Start(command));
-  gdb->socket_ = rendezvous.Accept(*gdb->process_);
+  if (!relayed) gdb->socket_ = rendezvous.Accept(*gdb->process_);
   return gdb;
 }
 

@@ -1,20 +1,35 @@
 #pragma once
 
 #include "base/process.h"
-#include "tools/debug/debuggee.h"
 
 namespace tine {
 
-// The user's gdb, on our terminal. It gets the program and its set-up (gdb_setup.py) from files in our memory.
+// A file in our memory, which gdb can open for as long as this lives.
+class FileForGdb {
+ public:
+  static Result<FileForGdb> Holding(ByteView bytes);
+  std::string path() const;
+
+ private:
+  explicit FileForGdb(Fd file) : file_(std::move(file)) {}
+
+  Fd file_;
+};
+
+// The user's gdb, on our terminal. It gets its set-up (gdb_setup.py) from a file in our memory.
 // While it lives, Ctrl-C is left to it.
 class GdbProcess {
  public:
-  // `first` is the pause that the task is at. gdb takes it from there to the user's code, and then obeys `arguments`.
-  static Result<std::unique_ptr<GdbProcess>> Start(const Program& program, const DebugTarget& target,
-                                                   const Pause& first, const std::vector<std::string>& arguments);
+  struct Setup {
+    std::string_view function;  // Of gdb_setup.py. It is given what to connect to, and then `words`.
+    std::vector<std::string> words;
+  };
+
+  // After that, gdb obeys `arguments`.
+  static Result<std::unique_ptr<GdbProcess>> Start(const Setup& setup, const std::vector<std::string>& arguments);
   ~GdbProcess();
 
-  // Its connection to us. There is none if it has ended without making one, as with --version.
+  // Its connection to us. There is none, or it is closed, if gdb has ended without using it, as with --version.
   Fd TakeSocket() { return std::move(socket_); }
   // Waits for the user to leave it. Whether it exited with 0.
   bool AwaitSuccess() const { return process_->AwaitSuccess(); }
@@ -23,8 +38,7 @@ class GdbProcess {
   GdbProcess();
 
   void (*const on_interrupt_)(int);
-  Fd program_;
-  Fd setup_;
+  std::optional<FileForGdb> setup_;
   Fd socket_;
   std::optional<Process> process_;
 };

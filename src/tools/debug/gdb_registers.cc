@@ -1,12 +1,17 @@
 #include "tools/debug/gdb_registers.h"
 
 #include <fmt/format.h>
+#include <ucontext.h>
+
+#include <algorithm>
+
+#include "tools/debug/gdb_link.h"
 
 namespace tine {
 namespace {
 
 struct Register {
-  enum class Home : std::uint8_t { kGeneral, kVector, kThreadPointer, kMarks, kZero };
+  enum class Home : std::uint8_t { kGeneral, kVector, kThreadPointer, kGsBase, kZero };
 
   std::string name;
   std::size_t size_bytes;
@@ -71,16 +76,16 @@ const std::vector<Feature>& Features() {
     return std::vector<Feature>{{"core", CoreRegisters()},
                                 {"sse", sse, kXmmTypes},
                                 {"linux", {{"orig_rax", 8, "int"}}},
-                                {"segments", {{"fs_base", 8, "int", kThreadPointer}, {"gs_base", 8, "int", kMarks}}},
+                                {"segments", {{"fs_base", 8, "int", kThreadPointer}, {"gs_base", 8, "int", kGsBase}}},
                                 {"avx", avx}};
   }();
   return features;
 }
 
-// Empty unless the monitor will load it from there.
-MutableByteView StorageOf(const Register& r, Tracer& tracer) {
-  if (r.home == kVector) return {tracer.vector_state().bytes + r.offset, r.stored_bytes};
-  if (r.home == kGeneral) return {reinterpret_cast<std::uint8_t*>(&tracer.registers()) + r.offset, r.stored_bytes};
+// Empty unless the thread will load it from there.
+MutableByteView StorageOf(const Register& r, const RegisterHomes& homes) {
+  if (r.home == kVector) return homes.vectors.subspan(r.offset, r.stored_bytes);
+  if (r.home == kGeneral) return homes.general.subspan(r.offset, r.stored_bytes);
   return {};
 }
 
@@ -98,28 +103,33 @@ std::string DescribeRegisters() {
   return xml + "</target>";
 }
 
-Bytes ReadRegisters(const Debuggee& debuggee) {
+Bytes ReadRegisters(const RegisterHomes& homes) {
   Bytes all;
   for (const Feature& feature : Features()) {
     for (const Register& r : feature.registers) {
       const std::size_t end = all.size() + r.size_bytes;
-      if (r.home == kThreadPointer) Append(all, BytesOf(debuggee.thread_pointer()));
-      if (r.home == kMarks) Append(all, BytesOf(abi::kMarksOffset));
-      Append(all, StorageOf(r, debuggee.tracer()));
+      if (r.home == kThreadPointer) Append(all, BytesOf(homes.thread_pointer));
+      if (r.home == kGsBase) Append(all, BytesOf(homes.gs_base));
+      Append(all, StorageOf(r, homes));
       all.resize(end);
     }
   }
   return all;
 }
 
-void WriteRegister(const Debuggee& debuggee, std::size_t number, ByteView value) {
+std::string RegistersForGdb(ByteView all, bool reads_xml) {
+  constexpr std::size_t kUpperHalvesBytes = 16 * 16;
+  return ToHex(reads_xml ? all : all.first(all.size() - kUpperHalvesBytes));
+}
+
+void WriteRegister(const RegisterHomes& homes, std::size_t number, ByteView value) {
   for (const Feature& feature : Features()) {
     for (const Register& r : feature.registers) {
       if (number-- != 0) continue;
-      const MutableByteView storage = StorageOf(r, debuggee.tracer());
+      const MutableByteView storage = StorageOf(r, homes);
       std::copy_n(value.begin(), std::min(value.size(), storage.size()), storage.begin());
       // A component that is not marked as saved is reset rather than loaded.
-      if (r.home == kVector) debuggee.tracer().vector_state().bytes[kSavedComponents] |= kX87SseAndAvx;
+      if (r.home == kVector) homes.vectors[kSavedComponents] |= kX87SseAndAvx;
     }
   }
 }

@@ -20,17 +20,6 @@ constexpr char kInterrupted[] = "T02";
 constexpr char kUnsupported[] = "";
 constexpr std::string_view kMonitorPrefix = "qRcmd,";
 
-// gdb has numbers of its own.
-int GdbSignal(int signal) {
-  constexpr int kUnknown = 143;
-  constexpr std::array kByGdbNumber = {
-      0,       SIGHUP, SIGINT,  SIGQUIT, SIGILL,    SIGTRAP, SIGABRT,  0,       SIGFPE,  SIGKILL, SIGBUS,
-      SIGSEGV, SIGSYS, SIGPIPE, SIGALRM, SIGTERM,   SIGURG,  SIGSTOP,  SIGTSTP, SIGCONT, SIGCHLD, SIGTTIN,
-      SIGTTOU, SIGIO,  SIGXCPU, SIGXFSZ, SIGVTALRM, SIGPROF, SIGWINCH, 0,       SIGUSR1, SIGUSR2, SIGPWR};
-  const auto found = std::ranges::find(kByGdbNumber, signal);
-  return found == kByGdbNumber.end() ? kUnknown : static_cast<int>(found - kByGdbNumber.begin());
-}
-
 std::string StopReply(const Pause& pause) {
   switch (pause.why) {
     case Why::kBreakpoint:
@@ -124,7 +113,6 @@ Result<GdbServer::Request> GdbServer::Serve(const Pause& pause) {
       return Request{kResume, {.step = command == 's' || command == 'S', .retry = command == 'c' || command == 's'}};
     }
     link_.Send(TRY(Answer(*packet)));
-    if (*packet == "QStartNoAckMode") link_.StopAcknowledging();
     if (command == 'D') return Request{kDetach};
   }
   return Request{kLeave};
@@ -151,7 +139,7 @@ bool GdbServer::EndInterruptions() {
 
 void GdbServer::Reply(const Result<std::string>& text) {
   const std::lock_guard lock(mutex_);
-  link_.Send(ToHex(AsBytes((text ? *text : "error: " + text.error().message) + "\n")));
+  link_.ReplyToMonitor(text);
 }
 
 void GdbServer::ReportEnd(const Result<TaskResult>& result) {
@@ -178,10 +166,11 @@ Result<std::string> GdbServer::Answer(std::string_view packet) {
     case '?':
       return stop_reply_;
     case 'g':
-      return glimpse_ ? ToHex(glimpse_->registers()) : ToHex(ReadRegisters(*debuggee_));
+      return RegistersForGdb(glimpse_ ? ToBytes(glimpse_->registers()) : ReadRegisters(debuggee_->register_homes()),
+                             link_.reads_xml());
     case 'P': {
       const std::uint64_t number = TakeHexField(rest);
-      WriteRegister(*debuggee_, number, FromHex(rest));
+      WriteRegister(debuggee_->register_homes(), number, FromHex(rest));
       return kOk;
     }
     case 'm': {
@@ -217,16 +206,10 @@ std::string GdbServer::AnswerQuery(std::string_view packet) const {
         "ReverseStep+",
         GdbLink::kMostPacketBytes);
   }
-  if (take("QStartNoAckMode")) return kOk;
   if (take("qAttached")) return "0";  // So gdb kills the task when it quits.
   // Left to look for itself, gdb takes all of a static program for the dynamic linker, and steps back over it.
   if (take("qXfer:libraries-svr4:read:")) return R"(l<library-list-svr4 version="1.0"/>)";
-  if (take("qXfer:features:read:target.xml:")) {
-    const std::string xml = DescribeRegisters();
-    const std::uint64_t offset = std::min(TakeHexField(packet), xml.size());
-    const std::string part = xml.substr(offset, TakeHexField(packet));
-    return (offset + part.size() == xml.size() ? "l" : "m") + part;
-  }
+  if (take("qXfer:features:read:target.xml:")) return PartForGdb(DescribeRegisters(), packet);
   if (take("qGetTLSAddr:")) {
     packet.remove_prefix(packet.find(',') + 1);  // The thread.
     const abi::Address begin = debuggee_->thread_pointer() - ThreadLocalBytes(debuggee_->program().elf());
@@ -253,7 +236,7 @@ std::string GdbServer::SetOrClear(std::string_view packet) {
   return kOk;
 }
 
-void GdbServer::Say(std::string_view line) { link_.Send("O" + ToHex(AsBytes(fmt::format("tine: {}\n", line)))); }
+void GdbServer::Say(std::string_view line) { link_.Say(line); }
 
 void GdbServer::ListenWhileRunning(const std::stop_token& stop) {
   for (int interruptions = 0; Sleep(kListenInterval, stop);) {

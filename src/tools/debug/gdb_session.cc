@@ -23,6 +23,14 @@ std::pair<std::string_view, std::string_view> SplitCommand(std::string_view comm
   return {command.substr(0, space), command.substr(std::min(space + 1, command.size()))};
 }
 
+// The name of a function in gdb_setup.py.
+std::string_view WayToUsersCode(const DebugTarget& target, const Pause& first) {
+  if (first.why == Pause::Why::kFailure || first.why == Pause::Why::kEnd) return "stay";
+  if (first.is_in_test) return "run_into_test";
+  if (first.why == Pause::Why::kStart) return target.task.is_root() ? "run_to_main" : "run_to_closure";
+  return first.why == Pause::Why::kJoined || first.why == Pause::Why::kEvaluated ? "return_from_join" : "stay_in_join";
+}
+
 std::string ListCheckpoints(const PastTask& task) {
   std::string text;
   for (const auto& [position, checkpoint, blobs] : task.starts()) {
@@ -109,7 +117,9 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
   Result<> StartGdb(Debuggee& debuggee, const Pause& first) {
-    gdb_ = TRY(GdbProcess::Start(debuggee.program(), session_.target, first, session_.gdb_arguments));
+    program_file_ = TRY(FileForGdb::Holding(debuggee.program().elf().file));
+    gdb_ = TRY(GdbProcess::Start({"begin", {program_file_->path(), std::string(WayToUsersCode(session_.target, first))}},
+                                 session_.gdb_arguments));
     Fd socket = gdb_->TakeSocket();
     if (!socket) return {};
     return server_.emplace(
@@ -310,6 +320,7 @@ class GdbDriver final : public Debuggee::Driver {
   Ending ending_;
   std::optional<PastTask::Replayer> replayer_;
   std::optional<Rewinder> rewinder_;
+  std::optional<FileForGdb> program_file_;
   std::unique_ptr<GdbProcess> gdb_;
   std::optional<GdbServer> server_;  // While gdb is connected.
   bool detached_ = false;

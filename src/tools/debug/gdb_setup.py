@@ -1,14 +1,21 @@
-"""What gdb runs before the user's own commands: it connects to the task, and takes it to the user's code."""
+"""What gdb runs before the user's own commands: it connects to the task, and takes it to the user's code.
+
+gdb 8.2 with Python 3.6 must be able to run it."""
 
 import contextlib
 import os
+import re
 import sys
+from typing import Iterator, Set
 
 import gdb
 
 LIBRARY_FOLDERS = ("include/tine/", "/include/c++/", "/usr/include/")
 MOST_STEPS_TO_CLOSURE = 1000
+MOST_FRAMES_TO_OWN_CODE = 100
+GDB_MAJOR = int(re.findall(r"\d+", gdb.VERSION)[0])
 
+is_quiet = False
 has_failed = False
 join_to_leave = None  # The innermost frame, for as long as the task has not moved from a join that is under way.
 
@@ -17,10 +24,31 @@ def run(command):
     return gdb.execute(command, to_string=True)
 
 
+def from_hex(digits: str) -> str:
+    return os.fsdecode(bytes.fromhex(digits))
+
+
+@contextlib.contextmanager
+def setting(name: str, value: str, afterwards: str) -> Iterator[None]:
+    run(f"set {name} {value}")
+    try:
+        yield
+    finally:
+        run(f"set {name} {afterwards}")
+
+
 @contextlib.contextmanager
 def quietly():
-    with gdb.with_parameter("suppress-cli-notifications", True):
-        yield
+    """Before gdb 12, `run` takes the notices of a stop too."""
+    global is_quiet
+    with contextlib.ExitStack() as stack:
+        if GDB_MAJOR >= 12 and not is_quiet:
+            stack.enter_context(setting("suppress-cli-notifications", "on", "off"))
+        was_quiet, is_quiet = is_quiet, True
+        try:
+            yield
+        finally:
+            is_quiet = was_quiet
 
 
 def is_users(frame):
@@ -88,7 +116,10 @@ def newest_frames(count):
 
 
 def return_from_join():
-    while is_going() and (frame := users_frame()) is not None and frame.newer() is not None:
+    while is_going():
+        frame = users_frame()
+        if frame is None or frame.newer() is None:
+            return
         frame.newer().select()
         run("finish")
 
@@ -117,8 +148,9 @@ def on_stop(event):
         join_to_leave = None
     has_failed = isinstance(event, gdb.SignalEvent) and event.stop_signal != "SIGINT"
     in_runtime = (gdb.newest_frame().name() or "").startswith("tine::guest::")  # As when a join sets off a watchpoint.
-    if (has_failed or in_runtime) and not gdb.parameter("suppress-cli-notifications"):
-        if (frame := users_frame()) is not None and frame.newer() is not None:
+    if (has_failed or in_runtime) and not is_quiet:
+        frame = users_frame()
+        if frame is not None and frame.newer() is not None:
             frame.select()
             gdb.execute("frame")
 
@@ -148,7 +180,7 @@ def ask(question):
         raise gdb.GdbError("tine: the task has exited; open it again, with --end or --time")
     answer = run(f"monitor {question}").rstrip("\n")
     if answer.startswith("error: "):
-        raise gdb.GdbError("tine: " + answer.removeprefix("error: "))
+        raise gdb.GdbError("tine: " + answer[len("error: "):])
     return answer
 
 
@@ -174,7 +206,7 @@ def show_users_frame():
 def go(aim):
     with without_breakpoints(), quietly():
         ask(f"aim {aim}")
-        with gdb.with_parameter("exec-direction", "forward"):
+        with setting("exec-direction", "forward", gdb.parameter("exec-direction")):
             run("reverse-stepi")  # However far, and whichever way, that is.
             arrival = ask("arrival")
             if "after its evaluation" in arrival:
@@ -274,19 +306,90 @@ def load_printers():
         register_libstdcxx_printers(gdb.current_progspace())
 
 
-def begin(program, socket, go_to_users_code):
-    for setting in ("sysroot /", "remotetimeout unlimited", "breakpoint always-inserted on", "non-stop off"):
-        run(f"set {setting}")
-    Needless("record", "the whole task is recorded already, so reverse-continue and the like work anywhere")
-    add_commands()
-    run(f"file {program}")
+def prepare(root: str, program: str) -> None:
+    run(f"set sysroot {root}")
+    for each in ("remotetimeout unlimited", "breakpoint always-inserted on", "non-stop off"):
+        run(f"set {each}")
+    run("file " + re.sub(r"""([\\'"\s])""", r"\\\1", one_line(program)))
     load_printers()
-    gdb.events.stop.connect(on_stop)
+
+
+def one_line(text: str) -> str:
+    """gdb would take a second line for another command."""
+    return text.replace("\n", "?")
+
+
+def connect(address: str, way_to_users_code: str) -> None:
     with quietly():
-        run(f"target remote {socket}")
+        run(f"target remote {address}")
         try:
-            go_to_users_code()
+            globals()[way_to_users_code]()
         except gdb.error as error:
             gdb.write(f"tine: cannot find the program's own code: {error}\n", gdb.STDERR)
+
+
+def begin(address, program, way_to_users_code):
+    Needless("record", "the whole task is recorded already, so reverse-continue and the like work anywhere")
+    add_commands()
+    prepare("/", program)
+    gdb.events.stop.connect(on_stop)
+    connect(address, way_to_users_code)
     if gdb.selected_thread() is not None:
         show_users_frame()
+
+
+class CommandFiles:
+    """Has the command's sources copied, since gdb reads only this host's files."""
+
+    def __init__(self, root: str) -> None:
+        self.root = root
+        self.asked: Set[str] = set()
+        self.folders: Set[str] = set()
+
+    def copy(self, path: str) -> bool:
+        is_new = path not in self.asked
+        self.asked.add(path)
+        return is_new and ask("copy " + os.fsencode(path).hex()) == "yes"
+
+    def on_new_objfile(self, event: "gdb.NewObjFileEvent") -> None:
+        if gdb.selected_thread() is not None:
+            with contextlib.suppress(gdb.error, UnicodeError):
+                self.add_sources()
+
+    def add_sources(self) -> None:
+        for path in re.split(r", |\n", run("info sources")):
+            folder = os.path.dirname(path)
+            is_source = path.startswith("/") and not path.startswith(self.root) and not path.endswith(":")
+            if is_source and self.copy(path) and folder not in self.folders:
+                self.folders.add(folder)
+                run(f'set substitute-path "{folder}" "{self.root}{folder}"')
+
+    def show_own_frame(self) -> None:
+        """The newest whose source is among the test's files."""
+        for frame in newest_frames(MOST_FRAMES_TO_OWN_CODE):
+            source = frame.find_sal().symtab
+            if source is not None and source.fullname().startswith(self.root) and is_users(frame):
+                frame.select()
+                break
+        gdb.execute("frame")
+
+
+def run_into_program() -> None:
+    """To its main; or, if it names none, to where the dynamic linker has loaded its libraries."""
+    try:
+        gdb.parse_and_eval("&main")
+        run_to("-qualified main")
+    except gdb.error:
+        if int(ask("entry"), 16) != gdb.newest_frame().pc():
+            run_to("*" + ask("entry"))
+
+
+def begin_command(address: str, root: str, folder_of_relative: str, program: str, way_to_users_code: str) -> None:
+    run(f"set solib-search-path {root}{folder_of_relative}")
+    prepare(root, root + program)
+    connect(address, way_to_users_code)
+    if gdb.selected_thread() is not None:
+        files = CommandFiles(root)
+        gdb.events.new_objfile.connect(files.on_new_objfile)
+        files.on_new_objfile(None)
+        files.show_own_frame()

@@ -8,7 +8,7 @@ Result<std::shared_ptr<const Glimpse>> Glimpse::Of(const Debuggee& debuggee, std
   constexpr std::uint64_t kBytesBelow = 256;  // The red zone; and gdb reads whole lines.
   constexpr std::uint64_t kStackBytes = 16 << 10;
   auto glimpse = std::make_shared<Glimpse>();
-  glimpse->registers_ = ReadRegisters(debuggee);
+  glimpse->registers_ = ReadRegisters(debuggee.register_homes());
   const abi::Address top = debuggee.tracer().registers()[REG_RSP] - kBytesBelow;
   glimpse->pieces_.emplace_back(top, TRY(debuggee.ReadSome(top, kStackBytes)));
   for (const auto& [range, reads_too] : watches) {

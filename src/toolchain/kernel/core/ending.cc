@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/files/missing_files.h"
 #include "toolchain/kernel/files/outputs.h"
 #include "toolchain/kernel/process/process.h"
@@ -13,7 +14,10 @@ namespace {
 
 using abi::command::Ending;
 
-[[noreturn]] void End(Ending ending, std::uint32_t status, std::string_view reason) {
+// A test that hangs does so after its last call. Nothing that it does before another is in its result.
+constexpr std::uint64_t kTicksToFindHang = 16 << 20;
+
+[[noreturn]] void SendEnd(Ending ending, std::uint32_t status, std::string_view reason) {
   const bool has_timed_out = ending == Ending::kTimedOut;
   ReportMissingFiles();
   SendOutputs(/*without_mapped=*/has_timed_out);
@@ -24,7 +28,27 @@ using abi::command::Ending;
   AwaitDeath();
 }
 
+[[noreturn]] void End(Ending ending, std::uint32_t status, std::string_view reason) {
+  if (!IsDebugged()) SendEnd(ending, status, reason);
+  static struct {
+    Ending ending;
+    std::uint32_t status;
+    std::string reason;
+  } told;
+  told = {ending, status, std::string(reason)};
+  if (HasMadeLastCall()) told = {Ending::kTimedOut, 0, "timed out"};
+  StopAtEndOfTest(told.ending, [] { SendEnd(told.ending, told.status, told.reason); });
+}
+
 }  // namespace
+
+bool HasMadeLastCall() { return tally.calls >= launch().stop_at_call; }
+
+void Tally::CountCall() {
+  if (HasMadeLastCall()) EndAsTimedOut();
+  ++calls;
+  ticks_at_last_call = ticks;
+}
 
 void EndWithStatus(int wait_status, std::string_view cause) {
   if (WIFSIGNALED(wait_status)) {
@@ -43,7 +67,8 @@ void FailAsUnsupported(std::string_view what) {
 void EndAsTimedOut() { End(Ending::kTimedOut, 0, "timed out"); }
 
 void EndIfAtLimit() {
-  if (tally.calls >= launch().stop_at_call || TimeIsUp()) EndAsTimedOut();
+  const bool may_run_on = IsDebugged() && tally.ticks - tally.ticks_at_last_call < kTicksToFindHang;
+  if ((HasMadeLastCall() && !may_run_on) || TimeIsUp()) EndAsTimedOut();
   if (tally.ticks >= launch().max_ticks) End(Ending::kOutOfTicks, 0, Text("out of ticks, at ", launch().max_ticks));
 }
 

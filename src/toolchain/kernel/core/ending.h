@@ -16,12 +16,13 @@ struct Tally {
   // See abi::command::End. The entropy that the loader and the C library take for themselves does not count.
   bool has_met_chance = false;
 
-  void CountCall() {
-    ++calls;
-    ticks_at_last_call = ticks;
-  }
+  // It ends the test if that is one more than its `timeout` allowed.
+  void CountCall();
 };
 inline constinit Tally tally;
+
+// Whether it has made as many calls as it had when its `timeout` came. Only a debugger lets it run on from there.
+bool HasMadeLastCall();
 
 // With the first process, which ended with that wait status. `cause` may say more of a signal.
 [[noreturn]] void EndWithStatus(int wait_status, std::string_view cause);

@@ -15,6 +15,7 @@ class CodeCache {
       kStale,         // The code at `pc` has been written over.
       kOutOfTicks,    // At `pc`, or at Cpu::target if `is_indirect`.
       kInstruction,   // The one at `pc` is for the kernel.
+      kForDebugger,   // At a trap, or after a lone instruction. It is at `pc`, or at Cpu::target if `is_indirect`.
     };
     Kind kind{};
     std::uint32_t is_indirect = 0;
@@ -49,6 +50,8 @@ class CodeCache {
   void WriteExit(Assembler code, const Exit& exit);
   // Where to jump with the last tick spent on an indirect jump, and its target in %rax.
   Address out_of_ticks() const { return out_of_ticks_; }
+  // Writes code that leaves the cache for the target in %rax, and returns where it is.
+  Address WriteIndirectExit(Exit::Kind kind);
   // So that indirect branches to `pc` go on to the code that is written next.
   void StartLandingPad(Address pc);
 
@@ -64,7 +67,6 @@ class CodeCache {
   };
 
   Slot& SlotFor(Address pc) const;
-  Address WriteIndirectExit(Exit::Kind kind);
 
   bool is_mapped_ = false;
   Address hot_end_ = 0;

@@ -6,6 +6,8 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/cpu/fetch.h"
 #include "toolchain/kernel/cpu/translator.h"
+#include "toolchain/kernel/debug/attachment.h"
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/memory/address_space.h"
 
 namespace tine::kernel {
@@ -35,20 +37,47 @@ Address Reach(Address pc, Exit exit) {
   return code;
 }
 
+// Nothing, if translated code has left the cache only to be reached again.
+std::optional<Stop> FindStop(Registers& registers, const HostFault& fault, Exit& exit) {
+  if (fault.signal != 0) {
+    code_cache.Unwind(registers);
+    return Stop{Stop::Kind::kFault, fault};
+  }
+  exit = CodeCache::LastExit();
+  registers.rip = exit.pc;
+  if (exit.kind == Exit::Kind::kOutOfTicks) return Stop{Stop::Kind::kOutOfTicks};
+  if (exit.kind == Exit::Kind::kInstruction) return Stop{Stop::Kind::kInstruction};
+  // A fork has copied its parent's traps, or the debugger has left.
+  if (exit.kind == Exit::Kind::kForDebugger && !IsAttachedToThisSpace()) code_cache.Empty();
+  ThisSpace().OpenCode(registers.rip);
+  return std::nullopt;
+}
+
 // If `may_leave`, it gives nothing once it has come to code that can run where it lies.
 std::optional<Stop> RunTranslated(Registers& registers, bool may_leave) {
   for (Exit exit{.kind = Exit::Kind::kInstruction};;) {
     const HostFault fault = EnterCommand(registers, Reach(registers.rip, exit));
-    if (fault.signal != 0) {
-      code_cache.Unwind(registers);
-      return Stop{Stop::Kind::kFault, fault};
-    }
-    exit = CodeCache::LastExit();
-    registers.rip = exit.pc;
-    if (exit.kind == Exit::Kind::kOutOfTicks) return Stop{Stop::Kind::kOutOfTicks};
-    if (exit.kind == Exit::Kind::kInstruction) return Stop{Stop::Kind::kInstruction};
-    ThisSpace().OpenCode(registers.rip);
+    if (const std::optional<Stop> stop = FindStop(registers, fault, exit)) return stop;
     if (may_leave && ThisSpace().opened_code().RunsInPlace(registers.rip)) return std::nullopt;
+  }
+}
+
+// It stops for the debugger in the midst of a slice, and spends the ticks that RunTranslated would.
+Stop RunAttached(Registers& registers) {
+  const Watches& watches = TheAttachment().watches;
+  bool writes_guarded_page = false;
+  for (Exit exit{.kind = Exit::Kind::kInstruction};;) {
+    const Address pc = registers.rip;
+    const bool is_lone = std::exchange(writes_guarded_page, false) || StopBeforeInstruction();
+    if (registers.rip != pc) exit.kind = Exit::Kind::kInstruction;
+    if (is_lone) code_cache.MakeRoom();
+    if (!is_lone) watches.SetGuarded(true);
+    const Address code = is_lone ? TranslateLoneInstruction(registers.rip) : Reach(registers.rip, exit);
+    const HostFault fault = EnterCommand(registers, code);
+    if (!is_lone) watches.SetGuarded(false);
+    const std::optional<Stop> stop = FindStop(registers, fault, exit);
+    writes_guarded_page = !is_lone && fault.signal == SIGSEGV && watches.IsOnGuardedPage(fault.address);
+    if (stop && !writes_guarded_page) return *stop;
   }
 }
 
@@ -111,10 +140,12 @@ Stop RunAlone(Registers& registers) {
 
 Stop RunCommand(Registers& registers, std::uint64_t* ticks_left) {
   DropChangedCode();
-  if (ticks_left == nullptr && (launch().options & abi::command::kTranslateOnly) == 0) return RunAlone(registers);
+  const bool is_attached = IsAttachedToThisSpace();
+  const bool must_translate = is_attached || (launch().options & abi::command::kTranslateOnly) != 0;
+  if (ticks_left == nullptr && !must_translate) return RunAlone(registers);
   ThisSpace().OpenCode(registers.rip);
   cpu.ticks_left = ticks_left != nullptr ? *ticks_left : kTicksOfStay;
-  const Stop stop = *RunTranslated(registers, /*may_leave=*/false);
+  const Stop stop = is_attached ? RunAttached(registers) : *RunTranslated(registers, /*may_leave=*/false);
   if (ticks_left != nullptr) *ticks_left = cpu.ticks_left;
   return stop;
 }

@@ -2,6 +2,7 @@
 
 #include "toolchain/kernel/cpu/code_cache.h"
 #include "toolchain/kernel/cpu/fetch.h"
+#include "toolchain/kernel/debug/attachment.h"
 
 namespace tine::kernel {
 namespace {
@@ -29,6 +30,7 @@ class BlockTranslator {
     if (may_change) end = WriteCheck(end);
     code_cache.NoteOrigin({.pc = pc_, .is_copy = true});
     do {
+      if (IsTrap(pc_)) return code_cache.WriteExit(code_, {.kind = Exit::Kind::kForDebugger, .pc = pc_});
       instruction_ = fetcher_.At(pc_);
       if (!Translate()) return;
       pc_ = next();
@@ -38,6 +40,13 @@ class BlockTranslator {
       code_cache.NoteOrigin({.pc = pc_, .is_copy = true});
     } while (pc_ < end);
     JumpTo(pc_);
+  }
+
+  void RunLone() {
+    is_lone_ = true;
+    code_cache.NoteOrigin({.pc = pc_, .is_copy = true});
+    instruction_ = fetcher_.At(pc_);
+    if (Translate()) JumpTo(next());
   }
 
  private:
@@ -136,10 +145,11 @@ class BlockTranslator {
 
   // Ends a branch: to the translation of `pc`, or to an exit that will have one made.
   void DistanceTo(Address pc) {
-    Address code = code_cache.Find(pc);
+    Address code = is_lone_ ? 0 : code_cache.Find(pc);
     if (code == 0) {
       code = code_cache.cold().at();
-      code_cache.WriteExit(code_cache.cold(), {.kind = Exit::Kind::kUntranslated, .pc = pc, .branch = code_.at()});
+      const Exit::Kind kind = is_lone_ ? Exit::Kind::kForDebugger : Exit::Kind::kUntranslated;
+      code_cache.WriteExit(code_cache.cold(), {.kind = kind, .pc = pc, .branch = code_.at()});
     }
     code_.DistanceTo(code);
   }
@@ -204,15 +214,19 @@ class BlockTranslator {
     code_.Copy(&instruction_.bytes[instruction_.modrm_at + 1], instruction_.length - instruction_.modrm_at - 1);
   }
 
+  void JumpToRax() {
+    is_lone_ ? code_.Jump(code_cache.WriteIndirectExit(Exit::Kind::kForDebugger)) : code_.JumpToLandingPadForRax();
+  }
+
   void BranchIndirectly() {
     code_cache.NoteOrigin({.pc = pc_, .borrowed = kRax});
     code_.SaveRaxAndRcx();
     LoadTargetIntoRax();
     if (instruction_.kind == Kind::kIndirectCall) PushReturnAddress();
-    if (instruction_.kind != Kind::kIndirectJump) return code_.JumpToLandingPadForRax();
+    if (instruction_.kind != Kind::kIndirectJump) return JumpToRax();
     code_.Tick();
     const Address was_last = code_.BranchIfRcxIsZero();
-    code_.JumpToLandingPadForRax();
+    JumpToRax();
     code_.Land(was_last);
     code_.Jump(code_cache.out_of_ticks());
   }
@@ -223,6 +237,7 @@ class BlockTranslator {
   Assembler code_ = code_cache.hot();
   DecodedInstruction instruction_;
   bool is_copy_ = false;  // Of the last instruction.
+  bool is_lone_ = false;
 };
 
 }  // namespace
@@ -231,6 +246,12 @@ Address TranslateBlock(Address pc) {
   const Address code = code_cache.hot().at();
   if (code_cache.Find(pc) == 0) code_cache.StartBlock(pc);
   BlockTranslator(pc).Run();
+  return code;
+}
+
+Address TranslateLoneInstruction(Address pc) {
+  const Address code = code_cache.hot().at();
+  BlockTranslator(pc).RunLone();
   return code;
 }
 

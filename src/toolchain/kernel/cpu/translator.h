@@ -11,5 +11,7 @@ namespace tine::kernel {
 // Writes the code for `pc` at the end of the cache, and returns where it starts. What cannot be run there becomes an
 // exit to the kernel.
 Address TranslateBlock(Address pc);
+// For a debugger: the same for one instruction, even at a trap. It then leaves the cache, and nothing else leads to it.
+Address TranslateLoneInstruction(Address pc);
 
 }  // namespace tine::kernel

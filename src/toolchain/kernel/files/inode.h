@@ -32,6 +32,8 @@ struct Behaviour {
 
 class Inode : public std::enable_shared_from_this<Inode> {
  public:
+  using ImageEntries = std::vector<std::pair<int, std::uint64_t>>;  // Each is an image, and a number in its index.
+
   // With no name yet. Inodes are numbered in the order in which they are made, or their folders first looked into.
   static InodePointer Make(std::uint32_t mode);
   static InodePointer Make(std::uint32_t mode, Behaviour behaviour);
@@ -53,6 +55,9 @@ class Inode : public std::enable_shared_from_this<Inode> {
   // If it has never been looked into, nothing under it has changed.
   bool is_unread() const { return !unread_.empty(); }
   const std::map<std::string, InodePointer>& entries();
+  // What that would merge.
+  const std::map<std::string, InodePointer>& read_entries() const { return entries_; }
+  const ImageEntries& unread() const { return unread_; }
 
   std::uint64_t number = 0;
   std::uint32_t mode = 0;
@@ -71,7 +76,7 @@ class Inode : public std::enable_shared_from_this<Inode> {
 
  private:
   std::map<std::string, InodePointer> entries_;
-  std::vector<std::pair<int, std::uint64_t>> unread_;  // Folders of images, yet to be merged into `entries_`.
+  ImageEntries unread_;  // Folders of images, yet to be merged into `entries_`.
 };
 
 const InodePointer& RootFolder();

@@ -5,6 +5,7 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/memory/user.h"
 #include "toolchain/kernel/process/signals.h"
 
@@ -191,6 +192,7 @@ Result<ElfProgram> ElfProgram::Read(InodePointer file) {
 void LoadNextProgram() {
   const std::shared_ptr<ProgramToLoad> next = std::move(ThisProcess().next_program);
   if (!Load(*next)) RaiseFault(SIGSEGV, SI_KERNEL, 0);
+  if (IsDebugged()) NoteProgramLoaded();
 }
 
 void GrowStack() {

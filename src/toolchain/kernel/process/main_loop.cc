@@ -7,6 +7,7 @@
 #include "toolchain/kernel/cpu/emulation.h"
 #include "toolchain/kernel/cpu/engine.h"
 #include "toolchain/kernel/cpu/fetch.h"
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/process/dispatch.h"
 #include "toolchain/kernel/process/loader.h"
 #include "toolchain/kernel/process/pauses.h"
@@ -51,6 +52,7 @@ void OnInstruction(Registers& registers, bool counts_ticks) {
   const DecodedInstruction instruction = fetcher.At(registers.rip);
   switch (instruction.kind) {
     case Kind::kSystemCall:
+      if (IsDebugged() && !StopIfItPrints()) return;
       registers[kRcx] = registers.rip += instruction.length;
       registers[kR11] = 0x246;  // Linux gives the flags, of which some are undefined.
       return MakeCall();
@@ -81,13 +83,14 @@ void OnInstruction(Registers& registers, bool counts_ticks) {
 }
 
 void RunThread(Thread& thread) {
-  const bool counts_ticks = launch().max_ticks != abi::command::kNoLimit || !IsAlone();
+  const bool counts_ticks = launch().max_ticks != abi::command::kNoLimit || HasMadeLastCall() || !IsAlone();
   const std::uint64_t allowed = std::min(TicksLeftInSlice(), launch().max_ticks - tally.ticks);
   std::uint64_t left = allowed;
   const Stop stop = RunCommand(thread.registers, counts_ticks ? &left : nullptr);
   SpendTicks(allowed - left);
   if (stop.kind == Stop::Kind::kFault) OnFault(stop.fault);
   if (stop.kind == Stop::Kind::kInstruction) OnInstruction(thread.registers, counts_ticks);
+  if (IsDebugged() && stop.kind != Stop::Kind::kFault) StopIfSteppedAlone();
 }
 
 // A thread that is alone may stop anywhere, for a pause. So nothing may be left to do by the time that one is run.
@@ -98,6 +101,7 @@ void Step() {
   Thread& thread = ThisThread();
   if (thread.process->space.get() != this_space) return PassTurn(*thread.process->space);
   if (thread.process->next_program) LoadNextProgram();
+  if (IsDebugged()) StopIfProcessIsNew();
   if (TakeUnhandledSignals(thread)) return;
   if (thread.call.is_repeated) return MakeCall();
   if (const int signal = NextHandledSignal(thread)) return StartHandler(thread, signal);

@@ -3,6 +3,7 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/process/process.h"
 #include "toolchain/kernel/process/turns.h"
 
@@ -58,8 +59,9 @@ void TakeBackPages() {
 void Pause() {
   for (;; RunInEveryProcess(HandOverPages)) {
     SendToNode(MessageKind::kPaused, BytesOf(tally.calls));
-    if (AwaitReply() == Reply::kGoOn) return;
+    if (AwaitReply() == Reply::kGoOn) break;
   }
+  if (IsDebugged()) StopAfterPause();
 }
 
 void Resume() {

@@ -5,6 +5,7 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/files/terminal.h"
 #include "toolchain/kernel/process/futex.h"
 #include "toolchain/kernel/process/scheduler.h"
@@ -119,6 +120,7 @@ void EndOtherThreads() {
 
 void EndThisProcess(int wait_status, std::string_view cause) {
   Process& process = ThisProcess();
+  if (IsDebugged()) StopAtEndOfProcess(wait_status);
   if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
   if (process.id == kFirstProcessId) BeginEndOfTest(wait_status, cause);
   if (CountLiveProcesses() == 1) EndTestIfFirstProcessHas();

@@ -1,6 +1,7 @@
 // What a signal's handler finds on its stack. It is laid out as by Linux, and holds nothing that depends on the host.
 
 #include <ucontext.h>
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/signals.h"
 
@@ -88,6 +89,7 @@ bool IsOnSignalStack(const Thread& thread) {
 }
 
 void StartHandler(Thread& thread, int signal) {
+  if (IsDebugged()) StopBeforeHandler(signal);
   SignalAction& action = thread.process->actions[signal];
   const Result<Address> frame_at = PushFrame(thread, *TakeSignal(thread, SetOf(signal)));
   if (!frame_at) {

@@ -5,6 +5,7 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/memory/user.h"
 #include "toolchain/kernel/process/scheduler.h"
 
@@ -42,6 +43,7 @@ void Discard(Process& process, SignalSet signals) {
 }
 
 void Die(const siginfo_t& info) {
+  if (IsDebugged() && !HasMadeLastCall() && !StopBeforeDeath(info.si_signo)) return;
   tally.CountCall();
   std::string cause;
   if ((SetOf(info.si_signo) & kFaults) != 0 && info.si_code > 0) {

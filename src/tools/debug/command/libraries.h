@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "tools/debug/command/copied_files.h"
+
+namespace tine {
+
+// The program and the shared libraries of a command's process, by its dynamic linker's list.
+class Libraries {
+ public:
+  // Where each library that was loaded by a relative name also is, by the last part of that. A gdb that reads no XML
+  // knows only that name.
+  static constexpr char kFolderOfRelative[] = "/.relative";
+
+  explicit Libraries(CopiedFiles& files) : files_(files) {}
+
+  // At first, and after each exec: copies the program and its dynamic linker. Returns the program's path.
+  Result<std::string> TakeProgram(const AttachedProcess& process);
+  // Copies those that have been loaded since.
+  Result<> Update(const AttachedProcess& process);
+  // As of the last Update, for qXfer:libraries-svr4.
+  std::string Describe() const;
+
+  // Where that thread's variables of a library, or of the program, start. `entry` is in the list. `id_offset` says
+  // where glibc has an entry's number among those with such variables.
+  Result<std::optional<std::uint64_t>> FindThreadLocals(const AttachedProcess& process, std::uint32_t thread,
+                                                        std::uint64_t entry,
+                                                        std::optional<std::uint64_t> id_offset) const;
+
+ private:
+  struct Library {
+    std::uint64_t entry = 0;
+    std::uint64_t bias = 0;
+    std::uint64_t dynamic_section = 0;
+    std::string name;
+  };
+
+  // Zero until the dynamic linker has made the list.
+  Result<std::uint64_t> FindFirstEntry(const AttachedProcess& process) const;
+  Result<std::string> Copy(const AttachedProcess& process, const std::string& name, std::uint64_t address);
+
+  CopiedFiles& files_;
+  std::uint64_t dynamic_section_ = 0;
+  std::uint64_t programs_entry_ = 0;
+  std::vector<Library> libraries_;
+};
+
+}  // namespace tine
