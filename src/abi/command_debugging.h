@@ -43,6 +43,14 @@ struct ThreadRegisters {
   std::array<std::uint8_t, 832> vectors{};
 };
 
+// Zero stands for no thread.
+struct Motion {
+  std::uint32_t stepping_thread = 0;
+  std::uint32_t only_thread = 0;  // The others run too, but are not stopped.
+  std::uint64_t range_begin = 0;  // A step goes on for as long as it stays in this range.
+  std::uint64_t range_end = 0;
+};
+
 // Up to kMostBytes follow it, and an answer has as many. An empty answer is a refusal, where one can be.
 struct Request {
   enum class Kind : std::uint32_t {
@@ -51,7 +59,7 @@ struct Request {
     kAttach = 3,    // To the process `id`, or to none if that is 0. It clears all breakpoints and watches.
 
     // These are for the process that is attached.
-    kSetMotion = 4,    // The thread `id` is to step, and only the thread `address` may stop. Either may be 0.
+    kSetMotion = 4,    // The bytes are a Motion.
     kListThreads = 5,  // Each is a line: its id, a space and its name.
     kReadRegisters = 6,
     kWriteRegisters = 7,

@@ -20,6 +20,13 @@ def is_own(frame: "gdb.Frame") -> bool:
     return source is not None and source.filename in SOURCES
 
 
+def value_of(name: str) -> str:
+    try:
+        return str(gdb.parse_and_eval(name))
+    except gdb.error:
+        return "none yet"  # A thread gets a loaded library's variables when it first uses one.
+
+
 def describe(frame: "gdb.Frame") -> str:
     if not is_own(frame):
         return "signal" if frame.type() == gdb.SIGTRAMP_FRAME else ""
@@ -28,7 +35,7 @@ def describe(frame: "gdb.Frame") -> str:
     if name[1:].isdigit() and line > frame.function().line + 2:
         names = ["x", "a", "b", "half"]
     frame.select()
-    return f"{name}:{line}" + "".join(f" {each}={gdb.parse_and_eval(each)}" for each in names)
+    return f"{name}:{line}" + "".join(f" {each}={value_of(each)}" for each in names)
 
 
 def look(command: str) -> None:
@@ -43,7 +50,9 @@ def wander(seed: int, most_stops: int) -> None:
     draw = random.Random(seed)
     gdb.events.stop.connect(lambda event: isinstance(event, gdb.SignalEvent) and print("seen:", event.stop_signal))
     places = [f"f{number}" + draw.choice(["", " if x % 2"]) for number in draw.sample(range(7), 3)]
-    for command in ("set breakpoint pending on", "handle SIGUSR1 " + draw.choice(["stop", "nostop noprint"]), "watch watched",
+    places += ["main", "execl"]
+    watch = gdb.Breakpoint("watched", gdb.BP_WATCHPOINT)
+    for command in ("set breakpoint pending on", "handle SIGUSR1 " + draw.choice(["stop", "nostop noprint"]),
                     *(f"break {place}" for place in (*places, draw.choice(["in_library", "handler", "worker"])))):
         gdb.execute(command, to_string=True)
     for stop in range(most_stops + 3):
@@ -52,6 +61,8 @@ def wander(seed: int, most_stops: int) -> None:
             gdb.execute("handle SIGUSR1 nostop noprint")
         command = draw.choice(["continue", "next", "next", "step", "step", "step", "finish", "stepi"])
         frame = gdb.newest_frame()
+        if watch.is_valid():  # Natively, gdb 13 loses one that is set during an exec.
+            watch.enabled = "execl" not in (frame.name() or "")
         if not is_own(frame) or stop >= most_stops or (command == "finish" and frame.name() == "main"):
             command = "continue"
         gdb.execute(command, to_string=True)

@@ -22,6 +22,7 @@ START = r"""#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -32,7 +33,7 @@ START = r"""#define _GNU_SOURCE
 #include <x86intrin.h>
 int races, total, watched;
 __thread int depth;
-__thread struct job { int (*function)(int); int x; } signalled;
+__thread struct job { int (*function)(int); int x; sem_t gate; } signalled;
 volatile unsigned order;
 void handler(int number) {
   signalled.x = signalled.function(signalled.x + number);
@@ -48,11 +49,14 @@ void* worker(void* given) {
   job->x = job->function(job->x);
   return 0;
 }
+void* gated(void* job) {
+  if (!races) sem_wait(&((struct job*)job)->gate); return worker(job);
+}
 int by_thread(int (*function)(int), int x) {
   struct job jobs[2] = {{function, x}, {function, x + 1}};
   pthread_t threads[2] = {0, 0};
-  for (int i = 0; i <= races; ++i) pthread_create(&threads[i], 0, worker, &jobs[i]);
-  for (int i = 0; i <= races; ++i) pthread_join(threads[i], 0);
+  for (int i = 0; i <= races; ++i) pthread_create(&threads[i], 0, gated, &jobs[i]);
+  for (int i = 0; i <= races; ++i) sem_post(&jobs[i].gate), pthread_join(threads[i], 0);
   return jobs[0].x;
 }
 int by_fork(int (*function)(int), int x) {
@@ -112,6 +116,6 @@ def build(seed: int, folder: Path) -> None:
     (folder / "program.c").write_text(START + "".join(functions) + main)
     (folder / "loaded.c").write_text(LIBRARY)
     (folder / "unread/deep").mkdir(parents=True)
-    (folder / "unread/deep/file").touch()
+    (folder / "unread/deep/file").write_text("unread")
     subprocess.run(["gcc", "-g", "-shared", "-fPIC", "-o", "libloaded.so", "loaded.c"], cwd=folder, check=True)
     subprocess.run(["gcc", "-g", draw.choice(["-pie", "-no-pie"]), "-o", "program", "program.c"], cwd=folder, check=True)

@@ -38,8 +38,10 @@ def test_gdb_sees_what_it_sees_natively(seed, tine, folder):
     assert native.returncode == 0, native.stderr
     run = tine.run("--tests", write_list(folder, {"t": {}}, image=str(image_of()), command="./program; exit")).result["run"]
     folder.rename(folder.with_name("gone"))
-    ours = tine.check("debug", run, "--task", "t", "--process", "program", "--", "-nx", "-batch", *wandering(seed))
-    assert seen(ours) == seen(native.stdout)
+    ours = tine("debug", run, "--task", "t", "--process", "program", "--", "-nx", "-batch", *wandering(seed))
+    assert ours.code == 0 and "warning" not in ours.stderr and "loaded.c: No such" not in ours.stderr, ours
+    (folder.parent / "native.txt").write_text(native.stdout)
+    assert seen(ours.stdout) == seen(native.stdout)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -48,6 +50,7 @@ def test_a_run_under_gdb_is_the_same_run(seed, tine, folder, tmp_path):
     assert ran.files["t/stdout.log"].count(b"\n") == 2, ran
     # It asks for a source that lies in a folder which the program has not yet looked into.
     peek = ["-ex", "monitor copy " + bytes(folder / "unread/deep/file").hex()]
-    seen(tine.check("debug", ran.result["run"], "--task", "t", "--process", "program", "--out", tmp_path / "again",
-                    "--", "-nx", "-batch", *peek, *wandering(seed)))
+    done = tine("debug", ran.result["run"], "--task", "t", "--process", "program", "--out", tmp_path / "again",
+                "--", "-nx", "-batch", *peek, *wandering(seed))
+    assert done.code == 0 and "\nyes\n" in done.stderr and seen(done.stdout), done
     assert {name: (tmp_path / "again" / name).read_bytes() for name in ran.files} == ran.files

@@ -4,7 +4,7 @@ tine_library(debug
           landmarks.cc instant.cc pause.cc post_mortem.cc progress_meter.cc rewinder.cc instant_search.cc skipper.cc split_join.cc watchpoints.cc
           core_file.cc debuggee_sample.cc glimpse.cc signal_commands.cc
           command/attached_process.cc command/command_server.cc command/command_session.cc command/copied_files.cc
-          command/libraries.cc command/process_survey.cc
+          command/libraries.cc command/process_survey.cc command/thread_locals.cc
   LINKS tine_dwarf tine_installed_gdb tine_replay tine_signals)
 set(GDB_SETUP ${CMAKE_CURRENT_SOURCE_DIR}/gdb_setup.py)
 set_source_files_properties(gdb_setup.S PROPERTIES OBJECT_DEPENDS ${GDB_SETUP} COMPILE_DEFINITIONS GDB_SETUP="${GDB_SETUP}")

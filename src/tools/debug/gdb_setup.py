@@ -357,10 +357,13 @@ class CommandFiles:
                 self.add_sources()
 
     def add_sources(self) -> None:
-        for path in re.split(r", |\n", run("info sources")):
+        for listed in re.split(r", |\n", run("info sources")):
+            path = listed[len(self.root):] if listed.startswith(self.root) else listed
+            if not path.startswith("/") or path.endswith(":") or not self.copy(path):
+                continue
             folder = os.path.dirname(path)
-            is_source = path.startswith("/") and not path.startswith(self.root) and not path.endswith(":")
-            if is_source and self.copy(path) and folder not in self.folders:
+            os.utime(self.root + path, (0, 0))  # Or gdb warns that it is newer than its program.
+            if folder not in self.folders:
                 self.folders.add(folder)
                 run(f'set substitute-path "{folder}" "{self.root}{folder}"')
 

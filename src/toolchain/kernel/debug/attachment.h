@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include "abi/command_debugging.h"
 #include "toolchain/kernel/debug/watches.h"
 #include "toolchain/kernel/process/process.h"
 
@@ -15,20 +16,27 @@ struct Attachment {
   std::set<Address> traps;
   Watches watches;
 
-  int stepping_thread = 0;
-  bool has_stepped = false;
-  int only_thread = 0;  // The others run too, but unseen.
+  abi::command::Motion motion;
+  bool has_moved = false;  // The stepping thread has run an instruction, or started a handler.
 
   bool IsSeen(const Thread& thread) const {
-    return thread.process == process && (only_thread == 0 || only_thread == thread.id);
+    return thread.process == process && (motion.only_thread == 0 || std::cmp_equal(motion.only_thread, thread.id));
   }
-  // The thread is about to run an instruction, or to start a handler.
-  void NoteMove(const Thread& thread) { has_stepped |= thread.process == process && thread.id == stepping_thread; }
+  bool IsStepping(const Thread& thread) const {
+    return thread.process == process && std::cmp_equal(motion.stepping_thread, thread.id);
+  }
+  bool HasStepped(const Thread& thread) const {
+    const Address pc = thread.registers.rip;
+    return has_moved && IsStepping(thread) && (pc < motion.range_begin || pc >= motion.range_end);
+  }
+  void NoteMove(const Thread& thread) { has_moved |= IsStepping(thread); }
 };
 
 Attachment& TheAttachment();
 
 // Whether code that is translated now must leave the cache before the instruction there.
 bool IsTrap(Address pc);
+// For a range of this process's that is unmapped. gdb takes a breakpoint to go with its library.
+void ForgetBreakpoints(Address begin, Address end);
 
 }  // namespace tine::kernel

@@ -112,9 +112,8 @@ std::string AnswerOfAttached(Attachment& attachment) {
   const Process& process = *attachment.process;
   switch (request.kind) {
     case kSetMotion:
-      attachment.stepping_thread = static_cast<int>(request.id);
-      attachment.only_thread = static_cast<int>(request.address);
-      attachment.has_stepped = false;
+      following.copy(reinterpret_cast<char*>(&attachment.motion), sizeof attachment.motion);
+      attachment.has_moved = false;
       return kDone;
     case kListThreads:
       return ListThreads(process);

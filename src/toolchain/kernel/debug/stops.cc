@@ -56,10 +56,6 @@ Thread* ThreadAtEnd(Ending ending) {
   return newest;
 }
 
-bool HasStepped(const Attachment& attachment) {
-  return attachment.has_stepped && ThisThread().id == attachment.stepping_thread;
-}
-
 }  // namespace
 
 Attachment& TheAttachment() {
@@ -70,6 +66,11 @@ Attachment& TheAttachment() {
 bool IsAttachedToThisSpace() { return TheAttachment().process && TheAttachment().process->space.get() == this_space; }
 
 bool IsTrap(Address pc) { return IsAttachedToThisSpace() && TheAttachment().traps.contains(pc); }
+
+void ForgetBreakpoints(Address begin, Address end) {
+  std::set<Address>& breakpoints = TheAttachment().breakpoints;
+  if (IsAttachedToThisSpace()) breakpoints.erase(breakpoints.lower_bound(begin), breakpoints.lower_bound(end));
+}
 
 void StopForDebugger(StopReason why, Thread& thread, std::uint64_t value) {
   const Process& process = *thread.process;
@@ -118,9 +119,9 @@ void StopAtEndOfProcess(int wait_status) {
 // gdb steps one thread alone to take it past a breakpoint, which is cleared meanwhile. So no other may run first.
 void StopIfSteppedAlone() {
   Attachment& attachment = TheAttachment();
-  if (!HasStepped(attachment) || attachment.only_thread == 0 || ThisProcess().next_program) return;
+  if (!attachment.HasStepped(ThisThread()) || attachment.motion.only_thread == 0 || ThisProcess().next_program) return;
   if (!ThisThread().has_ended) return StopForDebugger(kStepped, ThisThread());
-  attachment.only_thread = 0;
+  attachment.motion.only_thread = 0;
 }
 
 void StopAfterPause() {
@@ -149,14 +150,14 @@ bool StopBeforeInstruction() {
   const Address& pc = thread.registers.rip;
   const auto is_seen = [&] { return attachment.IsSeen(thread); };
   // Only a thread that has come here by itself shows that the trap is in the way.
-  if (attachment.traps.contains(pc) && !attachment.breakpoints.contains(pc) && thread.id != attachment.stepping_thread) {
+  if (attachment.traps.contains(pc) && !attachment.breakpoints.contains(pc) && !attachment.IsStepping(thread)) {
     attachment.traps.erase(pc);
     code_cache.Empty();
   }
   while (is_seen()) {
     if (const std::optional<Address> changed = attachment.watches.TakeChange()) {
       StopForDebugger(kChanged, thread, *changed);
-    } else if (HasStepped(attachment)) {
+    } else if (attachment.HasStepped(thread)) {
       StopForDebugger(kStepped, thread);
     } else if (attachment.breakpoints.contains(pc)) {
       StopForDebugger(kBreakpoint, thread);
@@ -165,7 +166,7 @@ bool StopBeforeInstruction() {
     }
   }
   attachment.NoteMove(thread);
-  return HasStepped(attachment) || attachment.traps.contains(pc);
+  return attachment.IsStepping(thread) || attachment.traps.contains(pc);
 }
 
 }  // namespace tine::kernel

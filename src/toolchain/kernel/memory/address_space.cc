@@ -3,6 +3,7 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/debug/attachment.h"
 #include "toolchain/kernel/files/images.h"
 
 namespace tine::kernel {
@@ -269,6 +270,7 @@ AddressSpace::Iterator AddressSpace::Split(Address address) {
 
 void AddressSpace::Forget(Address begin, Address end) {
   CloseCode(begin, end);
+  ForgetBreakpoints(begin, end);
   const auto first = Split(begin);
   const auto last = Split(end);
   has_code_changed_ |= std::any_of(first, last, [](const auto& entry) { return entry.second.has_run; });

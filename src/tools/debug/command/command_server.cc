@@ -17,8 +17,6 @@ using Why = abi::command::Stop::Why;
 constexpr char kOk[] = "OK";
 constexpr char kError[] = "E01";
 constexpr char kUnsupported[] = "";
-// Three 32-bit numbers, of which the last is an offset in an entry of the list of libraries.
-constexpr std::string_view kModuleIdSymbol = "_thread_db_link_map_l_tls_modid";
 
 bool Take(std::string_view& packet, std::string_view prefix) {
   return packet.starts_with(prefix) && (packet.remove_prefix(prefix.size()), true);
@@ -54,7 +52,6 @@ Result<std::string> CommandServer::DescribeStop(const abi::command::Stop& stop, 
       return with_signal(SIGINT);
     case Why::kLoaded:
       if (!is_running_) break;
-      module_id_offset_.reset();
       return fmt::format("T05exec:{};", ToHex(AsBytes(TRY(libraries_.TakeProgram(process)))));
     case Why::kTestEnds:
       Say("the test ends here");
@@ -115,15 +112,19 @@ std::uint32_t CommandServer::TakeThread(std::string_view& packet) {
 
 // The signal that an action names is not looked at. A thread takes those that it took in the run.
 Result<> CommandServer::SetMotion(std::string_view actions, const AttachedProcess& process) const {
-  abi::command::Request motion = {.kind = Kind::kSetMotion};
+  abi::command::Motion motion;
   for (const auto part : std::views::split(actions, ';')) {
-    const std::string_view action(part.begin(), part.end());
+    std::string_view action(part.begin(), part.end());
     std::string_view rest = action.substr(std::min(action.find(':'), action.size()));
     const std::uint32_t thread = Take(rest, ":") ? TakeThread(rest) : 0;
-    if (action.find_first_of("sS") == 0 && motion.id == 0) motion.id = thread != 0 ? thread : stopped_thread_;
-    if (action.size() == actions.size()) motion.address = thread;
+    if (action.size() == actions.size()) motion.only_thread = thread;
+    if (action.find_first_of("sSr") != 0 || motion.stepping_thread != 0) continue;
+    motion.stepping_thread = thread != 0 ? thread : stopped_thread_;
+    if (!Take(action, "r")) continue;
+    motion.range_begin = TakeHexField(action);
+    motion.range_end = TakeHexField(action);
   }
-  TRY(process.Do(motion));
+  TRY(process.Do({.kind = Kind::kSetMotion}, BytesOf(motion)));
   return {};
 }
 
@@ -179,7 +180,7 @@ Result<std::string> CommandServer::AnswerQuery(std::string_view packet, const At
         "multiprocess+;exec-events+;vContSupported+",
         GdbLink::kMostPacketBytes);
   }
-  if (Take(packet, "vCont?")) return "vCont;c;C;s;S";
+  if (Take(packet, "vCont?")) return "vCont;c;C;s;S;r";
   if (Take(packet, "qAttached")) return "0";  // So gdb kills the process when it quits.
   // Refused outright, gdb would look in this host's /proc for a process of the same number.
   if (Take(packet, "vFile:")) return packet.starts_with("setfs:") ? "F0" : "F-1,2";
@@ -197,17 +198,14 @@ Result<std::string> CommandServer::AnswerQuery(std::string_view packet, const At
     return list;
   }
   if (Take(packet, "qThreadExtraInfo,")) return ToHex(AsBytes(TRY(process.ListThreads())[TakeThread(packet)]));
-  if (Take(packet, "qSymbol:")) {
-    if (packet == ":") return module_id_offset_ ? kOk : "qSymbol:" + ToHex(AsBytes(kModuleIdSymbol));
-    const auto field = TRY(process.Read<std::array<std::uint32_t, 3>>(TakeHexField(packet)));
-    if (field) module_id_offset_ = field->back();
-    return kOk;
-  }
+  if (Take(packet, "qSymbol:")) return thread_locals_.AskForSymbols(packet);
   if (Take(packet, "qGetTLSAddr:")) {
     const std::uint32_t thread = TakeThread(packet);
     const std::uint64_t offset = TakeHexField(packet);
     TRY(libraries_.Update(process));
-    const auto start = TRY(libraries_.FindThreadLocals(process, thread, TakeHexField(packet), module_id_offset_));
+    const std::uint64_t entry = TakeHexField(packet);
+    const auto start =
+        TRY(thread_locals_.Find(process, thread, libraries_.IsProgram(entry) ? std::nullopt : std::optional(entry)));
     return start ? fmt::format("{:x}", *start + offset) : kError;
   }
   return kUnsupported;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/debug/command/libraries.h"
+#include "tools/debug/command/thread_locals.h"
 #include "tools/debug/gdb_link.h"
 
 namespace tine {
@@ -41,7 +42,7 @@ class CommandServer {
   std::string stop_reply_;
   std::uint32_t stopped_thread_ = 0;
   std::uint32_t chosen_thread_ = 0;
-  std::optional<std::uint64_t> module_id_offset_;  // See Libraries::FindThreadLocals.
+  ThreadLocals thread_locals_;
 };
 
 }  // namespace tine

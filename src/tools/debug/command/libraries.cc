@@ -24,7 +24,7 @@ std::string XmlAttribute(std::string_view text) {
 }  // namespace
 
 Result<std::string> Libraries::TakeProgram(const AttachedProcess& process) {
-  dynamic_section_ = programs_entry_ = 0;
+  dynamic_section_ = list_ = programs_entry_ = 0;
   libraries_.clear();
   const std::string mapped = TRY(process.NameProgram());
   const std::string name = mapped.starts_with('/') ? mapped : "/" + mapped;  // A memfd's is no path.
@@ -43,13 +43,13 @@ Result<std::string> Libraries::TakeProgram(const AttachedProcess& process) {
   return name;
 }
 
-Result<std::uint64_t> Libraries::FindFirstEntry(const AttachedProcess& process) const {
+Result<std::uint64_t> Libraries::FindList(const AttachedProcess& process) const {
   const Bytes section = TRY(process.ReadSome(dynamic_section_, kMostDynamicEntries * sizeof(Elf64_Dyn)));
   for (std::size_t at = 0; at + sizeof(Elf64_Dyn) <= section.size(); at += sizeof(Elf64_Dyn)) {
     Elf64_Dyn entry;
     std::memcpy(&entry, &section[at], sizeof entry);
     if (entry.d_tag == DT_NULL) break;
-    if (entry.d_tag == DT_DEBUG) return AddressOf(TRY(process.Read<r_debug>(entry.d_un.d_ptr)).value_or(r_debug()).r_map);
+    if (entry.d_tag == DT_DEBUG) return entry.d_un.d_ptr;
   }
   return 0;
 }
@@ -64,7 +64,8 @@ Result<std::string> Libraries::Copy(const AttachedProcess& process, const std::s
 }
 
 Result<> Libraries::Update(const AttachedProcess& process) {
-  if (programs_entry_ == 0) programs_entry_ = TRY(FindFirstEntry(process));
+  if (list_ == 0) list_ = TRY(FindList(process));
+  programs_entry_ = AddressOf(TRY(process.Read<r_debug>(list_)).value_or(r_debug()).r_map);
   std::vector<Library> found;
   std::uint64_t address = programs_entry_;
   for (std::size_t i = 0; address != 0 && i < kMostLibraries; ++i) {
@@ -86,28 +87,10 @@ std::string Libraries::Describe() const {
   xml += programs_entry_ != 0 ? fmt::format(R"( main-lm="{:#x}">)", programs_entry_) : ">";
   for (const auto& [entry, bias, dynamic_section, name] : libraries_) {
     if (!name.starts_with('/')) continue;
-    xml += fmt::format(R"(<library name="{}" lm="{:#x}" l_addr="{:#x}" l_ld="{:#x}"/>)", XmlAttribute(name), entry, bias,
-                       dynamic_section);
+    xml += fmt::format(R"(<library name="{}" lm="{:#x}" l_addr="{:#x}" l_ld="{:#x}" lmid="{:#x}"/>)", XmlAttribute(name), entry, bias,
+                       dynamic_section, list_);
   }
   return xml + "</library-list-svr4>";
-}
-
-// As glibc has them: the thread's second word points to a table with two words for each module, and the length first.
-Result<std::optional<std::uint64_t>> Libraries::FindThreadLocals(const AttachedProcess& process, std::uint32_t thread,
-                                                                 std::uint64_t entry,
-                                                                 std::optional<std::uint64_t> id_offset) const {
-  constexpr std::uint64_t kRowBytes = 16, kNotAllocated = -1;
-  const auto word_at = [&](std::uint64_t address) -> Result<std::uint64_t> {
-    return TRY(process.Read<std::uint64_t>(address)).value_or(0);
-  };
-  const bool is_program = entry == 0 || entry == programs_entry_;
-  const std::optional<AttachedProcess::Registers> registers = TRY(process.ReadRegisters(thread));
-  if (!registers || (!is_program && !id_offset)) return std::nullopt;
-  const std::uint64_t module = is_program ? 1 : TRY(word_at(entry + *id_offset));
-  const std::uint64_t table = TRY(word_at(registers->thread_pointer + sizeof(std::uint64_t)));
-  if (module == 0 || module > TRY(word_at(table - kRowBytes))) return std::nullopt;
-  const std::uint64_t start = TRY(word_at(table + module * kRowBytes));
-  return start == 0 || start == kNotAllocated ? std::nullopt : std::optional(start);
 }
 
 }  // namespace tine

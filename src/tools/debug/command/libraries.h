@@ -22,11 +22,7 @@ class Libraries {
   // As of the last Update, for qXfer:libraries-svr4.
   std::string Describe() const;
 
-  // Where that thread's variables of a library, or of the program, start. `entry` is in the list. `id_offset` says
-  // where glibc has an entry's number among those with such variables.
-  Result<std::optional<std::uint64_t>> FindThreadLocals(const AttachedProcess& process, std::uint32_t thread,
-                                                        std::uint64_t entry,
-                                                        std::optional<std::uint64_t> id_offset) const;
+  bool IsProgram(std::uint64_t entry) const { return entry == 0 || entry == programs_entry_; }
 
  private:
   struct Library {
@@ -36,12 +32,13 @@ class Libraries {
     std::string name;
   };
 
-  // Zero until the dynamic linker has made the list.
-  Result<std::uint64_t> FindFirstEntry(const AttachedProcess& process) const;
+  // Of its r_debug. Zero until the dynamic linker has made that.
+  Result<std::uint64_t> FindList(const AttachedProcess& process) const;
   Result<std::string> Copy(const AttachedProcess& process, const std::string& name, std::uint64_t address);
 
   CopiedFiles& files_;
   std::uint64_t dynamic_section_ = 0;
+  std::uint64_t list_ = 0;
   std::uint64_t programs_entry_ = 0;
   std::vector<Library> libraries_;
 };
