@@ -13,6 +13,7 @@ import gdb
 LIBRARY_FOLDERS = ("include/tine/", "/include/c++/", "/usr/include/")
 MOST_STEPS_TO_CLOSURE = 1000
 MOST_FRAMES_TO_OWN_CODE = 100
+FIRST_GDB_WITH_DWARF_5 = 10
 GDB_MAJOR = int(re.findall(r"\d+", gdb.VERSION)[0])
 
 is_quiet = False
@@ -319,9 +320,23 @@ def one_line(text: str) -> str:
     return text.replace("\n", "?")
 
 
+@contextlib.contextmanager
+def hiding_list_of_libraries() -> Iterator[None]:
+    """Without expat, gdb reads that itself. Before 13, it then takes all of a static program for the dynamic linker, and steps over it."""
+    if GDB_MAJOR >= 13 or "--with-expat" in run("show configuration") or "is .interp" in run("info files"):
+        yield
+        return
+    with contextlib.suppress(gdb.error):
+        run("set mem inaccessible-by-default off")
+        run("mem (char*)&_r_debug (char*)&_r_debug+16 wo")
+    yield
+    run("delete mem 1")
+
+
 def connect(address: str, way_to_users_code: str) -> None:
     with quietly():
-        run(f"target remote {address}")
+        with hiding_list_of_libraries():
+            run(f"target remote {address}")
         try:
             globals()[way_to_users_code]()
         except gdb.error as error:
@@ -332,6 +347,8 @@ def begin(address, program, way_to_users_code):
     Needless("record", "the whole task is recorded already, so reverse-continue and the like work anywhere")
     add_commands()
     prepare("/", program)
+    if GDB_MAJOR < FIRST_GDB_WITH_DWARF_5:
+        gdb.write(f"tine: gdb {gdb.VERSION} cannot read clang's DWARF 5, and so shows no lines or variables; use gdb 10 or later\n", gdb.STDERR)
     gdb.events.stop.connect(on_stop)
     connect(address, way_to_users_code)
     if gdb.selected_thread() is not None:
