@@ -153,6 +153,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 
 - [What a saved run keeps](trail.md)
 - [gdb on one task](debugger.md)
+- [gdb on a command](gdb-on-commands.md)
 - [A debugger that says when it does not know](honest-peek.md)
 - [Keeping checkpoints with a run](kept-checkpoints.md)
 - [From an RTL name to bytes](rtl-names.md)

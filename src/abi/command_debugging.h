@@ -14,11 +14,11 @@ namespace tine::abi::command {
 struct Stop {
   enum class Why : std::uint32_t {
     // These are sent for every process. A replay has the same ones, in the same order, whatever the debugger watches.
-    kForked = 1,   // Before its first instruction.
-    kLoaded = 2,   // Before the first instruction of a program.
-    kPrints = 3,   // Before the first call by which it writes the sought text. `value` is the descriptor.
-    kDies = 4,     // Before it takes the signal `value`, which ends it.
-    kEnded = 5,    // `value` is its wait status. Its memory is still there.
+    kForked = 1,    // Before its first instruction.
+    kLoaded = 2,    // Before the first instruction of a program.
+    kPrints = 3,    // Before the first call by which it writes the sought text. `value` is the descriptor.
+    kDies = 4,      // Before it takes the signal `value`, which ends it.
+    kEnded = 5,     // `value` is its wait status. Its memory is still there.
     kTestEnds = 6,  // Unless every process has ended. `value` is the Ending, and the process is the one that ran last.
 
     // These are only for the process that is attached.

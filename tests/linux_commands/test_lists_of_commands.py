@@ -264,7 +264,7 @@ def test_a_program_is_needed_just_if_some_test_runs_it(tine, folder, compile_pro
     assert refused.code == 2 and "'image' is for" in refused.stderr, refused
 
 
-@pytest.mark.parametrize("words", [["debug"], ["peek", "--end", "tb.clk"], ["blame", "--end", "tb.clk"], ["wave", "-o", "w.fst"]])
+@pytest.mark.parametrize("words", [["peek", "--end", "tb.clk"], ["blame", "--end", "tb.clk"], ["wave", "-o", "w.fst"]])
 def test_looking_inside_a_command_is_refused_by_name(words, tine, folder):
     run = run_list(tine, folder, {"t": {}}, command="exit 1").result["run"]
     refused = tine(words[0], run, "--task", "t", *words[1:], cwd=folder)

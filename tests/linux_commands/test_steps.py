@@ -71,7 +71,7 @@ def test_a_step_that_fails_fails_only_its_own_test_by_name(tine, run_steps, tmp_
     assert "before failed" in failure.get("message")
     for name in ("early", "late-1", "fine"):
         tine.check("replay", ran.result["run"], "--task", name)
-    for words in (["debug"], ["peek", "--end", "turns"], ["wave", "-o", tmp_path / "w.vcd"]):
+    for words in (["peek", "--end", "turns"], ["wave", "-o", tmp_path / "w.vcd"]):
         refused = tine(words[0], ran.result["run"], "--task", "early", *words[1:])
         assert refused.code == 2 and "never ran, since its before failed" in refused.stderr, refused
 

@@ -47,12 +47,14 @@ Result<std::optional<CommandSession>> FindCommandToDebug(PastRun& past, const Gd
   const RunContext& context = past.context();
   const bool is_listed = context.job.tests && task.depth() == 1 && !asked.target.after_join;
   const TestList* const list = is_listed ? &*TRY(context.test_list->Read(context.job, past.blobs())) : nullptr;
-  const ListedTest* const test = is_listed && task.number() < list->tests.size() ? &list->tests[task.number()] : nullptr;
+  const ListedTest* const test =
+      is_listed && task.number() < list->tests.size() ? &list->tests[task.number()] : nullptr;
   const TestSetup& setup = test != nullptr ? list->setups[test->setup] : TestSetup();
   const std::string reason = setup.command || setup.before || setup.after ? TRY(ReasonOf(past.saved(), task)) : "";
 
   // A bench whose `before` has failed never ran.
-  const std::string part = flags.part.empty() && setup.before && reason.starts_with("before failed: ") ? "before" : flags.part;
+  const std::string part =
+      flags.part.empty() && setup.before && reason.starts_with("before failed: ") ? "before" : flags.part;
   if (!part.empty() && !(part == "before" ? setup.before : setup.after)) {
     return Fail(kBadInput, "task {} has no `{}`", task.ToString(), part);
   }
@@ -65,14 +67,15 @@ Result<std::optional<CommandSession>> FindCommandToDebug(PastRun& past, const Gd
     return Fail(kBadInput, "a command has no simulated time that Tine knows of; use --end, or set a breakpoint");
   }
   const bool has_failed_there = part.empty() || reason.starts_with(part + " failed: ");
-  return CommandSession{.task = task,
-                        .part = part,
-                        .choice = {.process = flags.process,
-                                   .at_end = when.end,
-                                   .error_line = has_failed_there ? FindErrorLine(past.saved(), test->name, reason) : ""},
-                        .gdb_arguments = asked.gdb_arguments,
-                        .run_to_end = asked.run_to_end,
-                        .on_text = asked.on_text};
+  return CommandSession{
+      .task = task,
+      .part = part,
+      .choice = {.process = flags.process,
+                 .at_end = when.end,
+                 .error_line = has_failed_there ? FindErrorLine(past.saved(), test->name, reason) : ""},
+      .gdb_arguments = asked.gdb_arguments,
+      .run_to_end = asked.run_to_end,
+      .on_text = asked.on_text};
 }
 
 }  // namespace tine

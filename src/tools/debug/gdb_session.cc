@@ -118,8 +118,9 @@ class GdbDriver final : public Debuggee::Driver {
 
   Result<> StartGdb(Debuggee& debuggee, const Pause& first) {
     program_file_ = TRY(FileForGdb::Holding(debuggee.program().elf().file));
-    gdb_ = TRY(GdbProcess::Start({"begin", {program_file_->path(), std::string(WayToUsersCode(session_.target, first))}},
-                                 session_.gdb_arguments));
+    gdb_ =
+        TRY(GdbProcess::Start({"begin", {program_file_->path(), std::string(WayToUsersCode(session_.target, first))}},
+                              session_.gdb_arguments));
     Fd socket = gdb_->TakeSocket();
     if (!socket) return {};
     return server_.emplace(

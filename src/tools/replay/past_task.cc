@@ -115,8 +115,8 @@ class PastTask::Packs final : public BlobSource {
 Result<std::unique_ptr<PastTask>> PastTask::Open(PastRun& past, const TaskId& task) {
   if (TRY(IsCommand(past.context(), task, past.blobs()))) {
     return Fail(ErrorKind::kBadInput,
-                "task {} is a command, and only a program that `tine c++` built can be looked into; `tine logs` gives "
-                "its text, and `tine replay` runs it again",
+                "task {} is a command, and only a program that `tine c++` built has signals to look at; `tine logs` "
+                "gives its text, and `tine debug` opens it in gdb",
                 task.ToString());
   }
   return std::unique_ptr<PastTask>(new PastTask(past, TRY(past.Reach(task))));

@@ -64,7 +64,8 @@ Result<std::string> CommandServer::DescribeStop(const abi::command::Stop& stop, 
 
 Result<CommandServer::Wish> CommandServer::Serve(const abi::command::Stop& stop, const AttachedProcess& process) {
   const std::map<std::uint32_t, std::string> threads = TRY(process.ListThreads());
-  chosen_thread_ = stopped_thread_ = threads.empty() || threads.contains(stop.thread) ? stop.thread : threads.begin()->first;
+  chosen_thread_ = stopped_thread_ =
+      threads.empty() || threads.contains(stop.thread) ? stop.thread : threads.begin()->first;
   const std::string thread = fmt::format("thread:{};", NameThread(stopped_thread_));
   stop_reply_ = TRY(DescribeStop(stop, process)) + thread;
   // It reads the dynamic linker's list by itself, and then looks for the files.

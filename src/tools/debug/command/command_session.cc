@@ -39,7 +39,8 @@ class Replay : public CommandDebugger {
 
   Result<> OnStop(const KernelStop& stop, const std::string& name, StoppedCommand& command) final {
     const AttachedProcess process(command);
-    if (!std::exchange(has_stopped_, true)) TRY(process.Do({.kind = Kind::kSeekText}, AsBytes(session_.choice.error_line)));
+    if (!std::exchange(has_stopped_, true))
+      TRY(process.Do({.kind = Kind::kSeekText}, AsBytes(session_.choice.error_line)));
     return Take(stop, name, process);
   }
 

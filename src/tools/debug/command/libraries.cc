@@ -87,8 +87,8 @@ std::string Libraries::Describe() const {
   xml += programs_entry_ != 0 ? fmt::format(R"( main-lm="{:#x}">)", programs_entry_) : ">";
   for (const auto& [entry, bias, dynamic_section, name] : libraries_) {
     if (!name.starts_with('/')) continue;
-    xml += fmt::format(R"(<library name="{}" lm="{:#x}" l_addr="{:#x}" l_ld="{:#x}" lmid="{:#x}"/>)", XmlAttribute(name), entry, bias,
-                       dynamic_section, list_);
+    xml += fmt::format(R"(<library name="{}" lm="{:#x}" l_addr="{:#x}" l_ld="{:#x}" lmid="{:#x}"/>)",
+                       XmlAttribute(name), entry, bias, dynamic_section, list_);
   }
   return xml + "</library-list-svr4>";
 }
