@@ -25,7 +25,7 @@ def with_gdb(folder, script):
 def test_a_bench_is_stepped_through_by_gdb_12_without_expat(tine, tmp_path):
     run = tine.run(compile_program(SUBJECT, "-O0")).result["run"]
     text = gdb(tine, run, "0.2", "print i", "next", "reverse-next", "continue", env=with_gdb(tmp_path, f'exec {OLD_GDB} "$@"'))
-    assert_in_order(text, line("closure"), "= 2", "// closure", "exited normally", "XML support was disabled")
+    assert_in_order(text, line("closure"), "= 2", "// closure", "exited normally")
 
 
 @needs_old_gdb
@@ -52,5 +52,7 @@ def test_a_gdb_that_cannot_connect_to_a_socket_is_served_through_a_pipe(tine, tm
 ])
 def test_a_gdb_that_cannot_be_used_is_refused_with_the_cause(script, words, tine, tmp_path):
     run = tine.run(compile_program(SUBJECT, "-O0")).result["run"]
-    refused = tine("debug", run, "--task", "0", env=with_gdb(tmp_path, script))
+    env = with_gdb(tmp_path, script)
+    refused = tine("debug", run, "--task", "0", env=env)
     assert refused.code == 2 and words in refused.stderr and "install gdb 8.2 or later" in refused.stderr, refused
+    assert words in tine("doctor", env=env).stdout

@@ -1,7 +1,8 @@
 """A C program that a seed makes, with threads, forks, an exec, a library that it loads, and signals.
 
-With no argument, one thread runs at a time, so Linux takes the same path. With `race`, its threads run at once, and it prints all by which it might
-tell that a debugger is there: their order, the clock, inode numbers, addresses, and a sum of its own code and of the C library's."""
+With no argument, one thread runs at a time, so Linux takes the same path. With `race`, its threads run at once, and it prints all by which
+it might tell that a debugger is there: their order, the clock, inode numbers, addresses, and a sum of its own code and of
+the C library's."""
 
 import random
 import subprocess
@@ -91,8 +92,8 @@ ENDINGS = ("return total % 100;", "abort();", "return *(int*)8;", "return total 
 def _function(number: int, draw: random.Random) -> str:
     lines = [f"int f{number}(int x) {{", f"  int a = x % 1000 + {draw.randrange(100)}, b = depth++;", "  double half = a / 2.0;"]
     for _ in range(draw.randint(2, 3)):
-        simple = [f"for (int i = 0; i < {draw.randint(1, 4)}; ++i)\n    b += a * i % 13;", "watched += a % 3;", f"errno = {draw.randrange(30)};",
-                  f"if (a % {draw.randint(2, 3)})\n    total += b;\n  else\n    half += b;"]
+        simple = [f"for (int i = 0; i < {draw.randint(1, 4)}; ++i)\n    b += a * i % 13;", "watched += a % 3;",
+                  f"errno = {draw.randrange(30)};", f"if (a % {draw.randint(2, 3)})\n    total += b;\n  else\n    half += b;"]
         lines.append("  " + draw.choice(simple))
         if number + 1 < FUNCTIONS and (draw.random() < 0.5 or len(lines) == 4):
             way = draw.choice(["directly", "by_signal", "by_thread", "by_fork", "by_library"])

@@ -77,20 +77,23 @@ def test_a_script_that_goes_on_and_fails_by_itself_is_the_one_that_failed(night)
 
 
 def test_it_starts_at_the_main_of_the_process_that_failed(night):
-    text = gdb(*night, "crash", "print argv[1]", "continue", "info threads", "thread apply all backtrace", "print *(int*)&errno", "continue")
-    assert_in_order(text, at("starts"), '"crash"', "received signal SIGSEGV", "Thread 103.104 (subject)", at("waits"), at("crashes"), "= 33",
-                    "terminated with signal SIGSEGV")
+    text = gdb(*night, "crash", "print argv[1]", "continue", "info threads", "thread apply all backtrace",
+               "print *(int*)&errno", "continue")
+    assert_in_order(text, at("starts"), '"crash"', "received signal SIGSEGV", "Thread 103.104 (subject)", at("waits"), at("crashes"),
+                    "= 33", "terminated with signal SIGSEGV")
 
 
 def test_a_process_is_chosen_by_name_or_number(night):
     assert '"fine"' in gdb(*night, "fine", "print argv[1]", flags=["--process", "subject"])
-    assert_in_order(gdb(*night, "fine", "print argv[1]", "continue", flags=["--process", "102"]), '"again"', "(process 102) exited normally")
+    assert_in_order(gdb(*night, "fine", "print argv[1]", "continue", flags=["--process", "102"]), '"again"',
+                    "(process 102) exited normally")
     assert_in_order(gdb(*night, "fine", "continue"), "begun\n", "(process 100) exited normally")
 
 
 def test_memory_can_be_changed_and_functions_called(night):
     assert_in_order(gdb(*night, "exit", "print Twice(21)", "set var status = 7", "continue"), "= 42", "exited with code 07")
-    assert_in_order(gdb(*night, "crash", "print Twice(4)", "continue", "continue", **END), "= 8", at("crashes"), "terminated with signal SIGSEGV")
+    assert_in_order(gdb(*night, "crash", "print Twice(4)", "continue", "continue", **END), "= 8", at("crashes"),
+                    "terminated with signal SIGSEGV")
 
 
 def test_ctrl_c_stops_a_process_that_spins(night):

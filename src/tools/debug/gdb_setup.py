@@ -348,7 +348,7 @@ def begin(address, program, way_to_users_code):
     add_commands()
     prepare("/", program)
     if GDB_MAJOR < FIRST_GDB_WITH_DWARF_5:
-        gdb.write(f"tine: gdb {gdb.VERSION} cannot read clang's DWARF 5, and so shows no lines or variables; use gdb 10 or later\n", gdb.STDERR)
+        gdb.write("tine: this gdb cannot read clang's DWARF 5, and so shows no lines or variables; use gdb 10 or later\n", gdb.STDERR)
     gdb.events.stop.connect(on_stop)
     connect(address, way_to_users_code)
     if gdb.selected_thread() is not None:

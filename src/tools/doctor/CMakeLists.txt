@@ -1,5 +1,5 @@
-tine_library(doctor SOURCES disk.cc kernel.cc limits.cc linux_needs.cc listed_tools.cc node_setup.cc probe_run.cc tools.cc
-             LINKS tine_cluster tine_sandbox)
+tine_library(doctor SOURCES disk.cc gdb.cc kernel.cc limits.cc linux_needs.cc listed_tools.cc node_setup.cc probe_run.cc tools.cc
+             LINKS tine_cluster tine_installed_gdb tine_sandbox)
 
 # Built beforehand, since a node's host need have no compiler.
 set(PROBE ${PROJECT_BINARY_DIR}/lib/tine/probe)

@@ -1,6 +1,7 @@
 #include "base/process.h"
 #include "cluster/etcd/installed_etcd.h"
 #include "tools/doctor/checks.h"
+#include "tools/doctor/gdb.h"
 #include "tools/doctor/probe_run.h"
 
 namespace tine::doctor {
@@ -30,7 +31,7 @@ Finding CheckEtcd(Finding::Verdict if_unfit) {
 }  // namespace
 
 Findings CheckTools(const Needs& needs) {
-  const Finding gdb = CheckTool("gdb", "gdb", kWarning, "`tine debug`");
+  const Finding gdb = CheckGdb();
   if (needs.uses_site_etcd) return {CheckCompiler(), gdb};
   const Finding::Verdict without_etcd = needs.in_cluster ? kFailed : kWarning;
   return {CheckCompiler(), CheckEtcd(without_etcd),

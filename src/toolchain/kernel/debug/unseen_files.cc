@@ -60,7 +60,7 @@ Place Resolve(std::string path) {
       continue;
     }
     if (++links > kMostLinks) return {};
-    path = found.Target() + "/" + path;
+    path.insert(0, found.Target() + "/");
     if (path.starts_with('/')) way.resize(1);
   }
   return way.back();

@@ -27,7 +27,7 @@ Result<std::string> Libraries::TakeProgram(const AttachedProcess& process) {
   dynamic_section_ = list_ = programs_entry_ = 0;
   libraries_.clear();
   const std::string mapped = TRY(process.NameProgram());
-  const std::string name = mapped.starts_with('/') ? mapped : "/" + mapped;  // A memfd's is no path.
+  std::string name = mapped.starts_with('/') ? mapped : "/" + mapped;  // A memfd's is no path.
   TRY(files_.Copy(process, mapped, name));
 
   const std::uint64_t segments = TRY(process.FindAuxiliaryValue(AT_PHDR));
@@ -56,7 +56,7 @@ Result<std::uint64_t> Libraries::FindList(const AttachedProcess& process) const 
 
 // The file is the one that is mapped at `address`, whatever its name has come to mean since.
 Result<std::string> Libraries::Copy(const AttachedProcess& process, const std::string& name, std::uint64_t address) {
-  const std::string mapped = address != 0 ? TRY(process.NameMappedFile(address)) : "";
+  std::string mapped = address != 0 ? TRY(process.NameMappedFile(address)) : "";
   if (name.starts_with('/') && TRY(files_.Copy(process, mapped, name))) return name;
   TRY(files_.Copy(process, mapped, mapped));
   TRY(files_.Copy(process, mapped, fmt::format("{}/{}", kFolderOfRelative, name.substr(name.rfind('/') + 1))));
