@@ -377,6 +377,11 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B731](B731-only-the-first-test-given-up-is-named.md) | Only the first test that is given up is named | fixed |
 | [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
 | [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
+| [B900](B900-ci-servers-cannot-read-the-junit.md) | CI servers cannot read the JUnit report | fixed |
+| [B901](B901-all-timeouts-are-one-group.md) | All of a night's timeouts are one group | fixed |
+| [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |
+| [B903](B903-the-page-hides-what-was-sought.md) | The page hides the test or the error that was sought | fixed |
+| [B904](B904-a-hierarchical-build-has-no-waveform.md) | A hierarchical build has no waveform | fixed |
 | [B921](B921-a-home-on-nfs-served-one-host.md) | With a home folder on NFS, Tine worked on one host only | fixed |
 | [B922](B922-remedies-that-could-not-help.md) | Three remedies could not help | fixed |
 | [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |
