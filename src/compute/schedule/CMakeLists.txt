@@ -2,7 +2,7 @@ tine_library(schedule
   SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc forks_estimates.cc forks_lending.cc homes.cc invitations.cc layout.cc lineage.cc longest_first.cc pace.cc payoff.cc
           peers.cc placement.cc recalls.cc reports.cc rounds.cc run.cc scheduler.cc shares.cc slots.cc scouting.cc
           spares.cc spread.cc started_children.cc tasks.cc tasks_checkpoints.cc checkpoint_copies.cc checkpoint_index.cc timeline.cc
-          given_up_tests.cc holdings.cc job_queue.cc slots_preemption.cc tasks_parking.cc
+          given_up_tests.cc holdings.cc job_queue.cc relays.cc slots_preemption.cc tasks_parking.cc
   LINKS tine_workspace)
 tine_library(schedule_testing
   SOURCES testing/compute_world.cc testing/model_task.cc testing/simulated_checkpoints.cc

@@ -131,23 +131,63 @@ TEST(JobQueue, EachUserOfManyGetsTheirShareOfSlotsThatComeFree) {
 }
 
 // The oracle is a plain model: while tests wait, no slot is idle for long, whoever keeps the queue.
+void CheckFaults(std::uint64_t seed, std::uint32_t nodes) {
+  Farm cluster(seed, nodes, 1 + (seed % 3));
+  cluster.SubmitNight(2 * nodes, 1s, 60s);
+  for (int fault = 0; fault < 4; ++fault) {
+    const auto victim =
+        NodeId(cluster.Below(2) == 0 ? nodes - 1 : cluster.Below(nodes));  // The last is the accountant.
+    const Duration time = cluster.dice().Below(10s);
+    const std::uint64_t kind = cluster.Below(4);
+    if (kind == 0) cluster.Crash(victim, time);
+    if (kind == 1) cluster.Pause(victim, time);
+    if (kind == 2) cluster.Isolate(victim, time);
+    if (kind == 3) cluster.CutOneWay(NodeId(cluster.Below(nodes)), victim, simulation::kForever);
+    cluster.RunFor(time);
+    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.BusyShare() == 1; }, 12s)) << "fault " << fault;
+  }
+}
+
 TEST(JobQueue, SlotsAreFilledAgainAfterAnyFaultOfAnyNode) {
-  simulation::ForEachSeed(12, [](std::uint64_t seed) {
-    const std::uint32_t nodes = 3 + (seed * 7 % 20);
-    Farm cluster(seed, nodes, 1 + (seed % 3));
-    cluster.SubmitNight(2 * nodes, 1s, 60s);
-    for (int fault = 0; fault < 4; ++fault) {
-      const auto victim =
-          NodeId(cluster.Below(2) == 0 ? nodes - 1 : cluster.Below(nodes));  // The last is the accountant.
-      const Duration time = cluster.dice().Below(10s);
-      const std::uint64_t kind = cluster.Below(4);
-      if (kind == 0) cluster.Crash(victim, time);
-      if (kind == 1) cluster.Pause(victim, time);
-      if (kind == 2) cluster.Isolate(victim, time);
-      if (kind == 3) cluster.CutOneWay(NodeId(cluster.Below(nodes)), victim, simulation::kForever);
-      cluster.RunFor(time);
-      EXPECT_TRUE(cluster.RunUntil([&] { return cluster.BusyShare() == 1; }, 12s)) << "fault " << fault;
-    }
+  simulation::ForEachSeed(12, [](std::uint64_t seed) { CheckFaults(seed, 3 + (seed * 7 % 20)); });
+}
+
+TEST(JobQueue, SlotsAreFilledAgainAfterAnyFaultAmongRelays) {
+  simulation::ForEachSeed(2, [](std::uint64_t seed) { CheckFaults(seed, 50 + (seed * 7 % 20)); });
+}
+
+// One node leads all the jobs, so that the others have only their work and the accounts to talk about.
+void CheckPeers(std::uint32_t nodes) {
+  Farm cluster(1, nodes, 1);
+  const auto program = [&](const TaskId& task) -> Script {
+    if (task.is_root()) return {{.kind = Op::kFork, .amount = 2 * nodes}, {.kind = Op::kJoin}};
+    return {{.kind = Op::kCompute, .amount = 3'600'000}};
+  };
+  cluster.Submit(program, {.lead = NodeId{0}, .level = cluster.level});
+  cluster.RunFor(20s);
+  ASSERT_EQ(cluster.BusyShare(), 1);
+  const Farm::Costs costs = cluster.Measure(10s);
+  EXPECT_LT(costs.peers[nodes - 2], 40);
+}
+
+TEST(JobQueue, NoNodeButALeadSpeaksWithManyOthers) { CheckPeers(200); }
+TEST(JobQueue, DISABLED_NoNodeButALeadSpeaksWithManyOthersOfAThousand) { CheckPeers(1000); }
+
+// The relays stay members, so only the nodes behind them can find out.
+TEST(JobQueue, NodesGetOffersThoughTheirRelayCannotReachTheAccountant) {
+  simulation::ForEachSeed(4, [](std::uint64_t seed) {
+    const std::uint32_t nodes = 130 + (seed * 7 % 30);
+    Farm cluster(seed, nodes, 1);
+    const auto accountant = NodeId(nodes - 1);
+    const auto relay = NodeId(nodes - 2 - cluster.Below(32));
+    if (seed % 2 == 0) cluster.CutOneWay(relay, accountant, simulation::kForever);
+    if (seed % 2 == 1) cluster.CutOneWay(accountant, relay, simulation::kForever);
+    // They miss the invitations.
+    for (std::uint32_t id = std::to_underlying(relay) % 32; NodeId{id} < relay; id += 32) cluster.Crash(NodeId{id}, 8s);
+    cluster.RunFor(3s);
+    cluster.SubmitList(std::vector<Duration>(2 * nodes, 1h), {});
+    cluster.RunFor(6s);
+    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.BusyShare() == 1; }, 12s));
   });
 }
 

@@ -428,8 +428,9 @@ struct Spent {
   Holdings held;
   std::optional<Transfer> wish;
   std::optional<QueueRequest> queue;
+  std::optional<NodeId> author;  // If it goes through a relay.
   TINE_FIELDS(times)
-  TINE_ADDED_FIELDS(load, held, wish, queue)
+  TINE_ADDED_FIELDS(load, held, wish, queue, author)
 };
 
 struct Totals {
@@ -438,8 +439,9 @@ struct Totals {
   Holdings held;
   std::optional<Transfer> grant;
   std::optional<QueueReply> queue;
+  std::optional<NodeId> addressee;  // If it is for the receiver to pass on.
   TINE_FIELDS(times)
-  TINE_ADDED_FIELDS(load, held, grant, queue)
+  TINE_ADDED_FIELDS(load, held, grant, queue, addressee)
 };
 
 struct Message {

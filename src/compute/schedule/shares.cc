@@ -92,17 +92,37 @@ std::optional<Transfer> Shares::Grant(const std::optional<Transfer>& wish, Holdi
 }
 
 void Shares::On(NodeId from, const Spent& spent) {
+  const NodeId author = spent.author.value_or(from);
+  if (author == node_.options.self || (author != from && IsTransient(from))) return;  // It speaks only for itself.
+  // It is passed on once at most, though the nodes disagree on who the accountant is.
+  if (const NodeId accountant = FindAccountant(node_); spent.author == from && accountant != node_.options.self) {
+    return node_.Tell(accountant, spent);
+  }
   Fade();
   Add(totals_, spent.times);
-  loads_[from] = {node_.now, spent.load, spent.held};
+  loads_[author] = {node_.now, spent.load, spent.held};
+  unanswered_.erase(author);
   std::optional<QueueReply> queue;
-  if (spent.queue) queue = queue_.Serve(from, *spent.queue, spent.held);
+  if (spent.queue) queue = queue_.Serve(author, *spent.queue, spent.held);
   AddUpLoads();
-  const std::optional<Transfer> grant = Grant(spent.wish, loads_[from].held);
-  node_.Tell(from, Totals{totals_, node_.cluster, held_, grant, std::move(queue)});
+  Answer(author, /*relay=*/from, Grant(spent.wish, loads_[author].held), std::move(queue));
 }
 
-void Shares::On(NodeId /*from*/, const Totals& totals) {
+void Shares::Answer(NodeId node, NodeId relay, std::optional<Transfer> grant, std::optional<QueueReply> queue) {
+  Totals totals{totals_, node_.cluster, held_, std::move(grant), std::move(queue)};
+  if (relay == node_.options.self) relay = node;
+  if (relay != node) totals.addressee = node;
+  node_.Tell(relay, std::move(totals));
+}
+
+void Shares::On(NodeId from, const Totals& totals) {
+  if (totals.addressee) {
+    if (IsTransient(from) || totals.addressee == node_.options.self) return;
+    Totals passed = totals;
+    passed.addressee.reset();
+    return node_.Tell(*totals.addressee, std::move(passed));
+  }
+  relay_.OnAnswer();
   totals_ = untold_;
   Add(totals_, totals.times);
   node_.cluster = totals.load;
@@ -117,9 +137,8 @@ Duration Shares::TellingPeriod() const {
 
 void Shares::Tick() {
   Fade();
-  const std::span<const NodeId> standing = node_.peers.standing();
-  const bool is_accountant =
-      standing.empty() || (standing.back() < node_.options.self && !IsTransient(node_.options.self));
+  const NodeId accountant = FindAccountant(node_);
+  const bool is_accountant = accountant == node_.options.self;
   if (is_accountant) AddUpLoads();
   const bool is_idle = untold_.empty() && work_ == 0s && remainder_.work == 0s && !queue_client_.has_postings();
   if ((is_idle || node_.now - untold_since_ < TellingPeriod()) && !queue_client_.HasNews()) return;
@@ -127,7 +146,10 @@ void Shares::Tick() {
     grant_ = Grant(wish_, own_held_);
     queue_client_.OnReply(queue_.Serve(node_.options.self, queue_client_.MakeRequest(), own_held_));
   } else {
-    node_.Tell(standing.back(), Spent{untold_, OwnLoad(), own_held_, wish_, queue_client_.MakeRequest()});
+    Spent spent{untold_, OwnLoad(), own_held_, wish_, queue_client_.MakeRequest()};
+    const NodeId relay = has_relays_ ? relay_.Next(node_) : accountant;
+    if (relay != accountant) spent.author = node_.options.self;
+    node_.Tell(relay, std::move(spent));
   }
   untold_.clear();
   untold_since_ = node_.now;
@@ -152,7 +174,10 @@ void Shares::AddUpLoads() {
     if (idle == node_.options.self) {
       queue_client_.OnReply(queue_.ServeUnasked(idle));
     } else {
-      node_.Tell(idle, Totals{totals_, node_.cluster, held_, std::nullopt, queue_.ServeUnasked(idle)});
+      // An idle node that gets offers asks for more. If it has not, its first relay may be lost.
+      const bool second = unanswered_.erase(idle) > 0;
+      if (!second) unanswered_.insert(idle);
+      Answer(idle, FindRelay(node_, idle, second), std::nullopt, queue_.ServeUnasked(idle));
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compute/schedule/job_queue.h"
+#include "compute/schedule/relays.h"
 
 namespace tine::schedule {
 
@@ -40,6 +41,8 @@ class Shares {
   // And the runs that wait for slots.
   std::vector<Posting> TakeOffers() { return queue_client_.TakeOffers(); }
 
+  // The node has a new run. Its level shows what every node understands.
+  void OnRun(const RunTicket& ticket) { has_relays_ |= ticket.level >= kLevelOfCommands; }
   void On(NodeId from, const Spent& spent);
   void On(NodeId from, const Totals& totals);
   void Tick();
@@ -58,6 +61,7 @@ class Shares {
   }
   Duration TellingPeriod() const;
   void AddUpLoads();
+  void Answer(NodeId node, NodeId relay, std::optional<Transfer> grant, std::optional<QueueReply> queue);
   // Books it at once, for the cluster and for the node that asked.
   std::optional<Transfer> Grant(const std::optional<Transfer>& wish, Holdings& askers);
 
@@ -73,6 +77,9 @@ class Shares {
   std::map<NodeId, Told> loads_;  // On the accountant.
   JobQueue queue_{node_};         // Likewise.
   QueueClient queue_client_{node_};
+  bool has_relays_ = false;
+  RelayChoice relay_;
+  std::set<NodeId> unanswered_;  // On the accountant: those that it last served unasked through their first relay.
   Time added_up_{};
   Time faded_{};
   Time untold_since_{};

@@ -27,6 +27,7 @@ constexpr Duration kBetweenSumsOfWork = 100ms;
 
 void Slots::Add(Run& run) {
   if (contenders_.empty()) charged_ = node_.now;
+  shares_.OnRun(run.ticket());
   contenders_.emplace(run.ticket().run, Contender{run, node_.next_serial++});
 }
 
