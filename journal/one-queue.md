@@ -26,13 +26,31 @@ Idle nodes tell the accountant nothing. It takes their silence for idleness, and
 
 A list now also invites no more slots than its lead can keep busy, at 100 µs a test, for as long as over 500 tests end each second.
 
+## Relays
+
+The accountant had a connection to every busy node: 999 on 1,000 nodes. Nodes now fall into 32 groups by id, and the highest standing node of each passes its group's messages to and fro. That replaces the direct path on over 33 nodes, from level 10.
+
+| Option | Verdict |
+|---|---|
+| A tree of accountants, which add up their groups | Fewer messages at the root, but grants and offers would be a period older at each level, and each would have state to lose. 500 messages a second are no burden. Not built |
+| On silence, go to the accountant directly | A slow accountant would get a thousand handshakes. Not built |
+| **Relays that keep nothing; on silence, one other relay** | Built. The busiest of 1,000 simulated nodes speaks with 51 others, from 999. It sends as many messages as before, and 2% more bytes. An urgent job takes 6.2 to 6.6 s, as before |
+
+A relay's connections grow as a thirty-second of the cluster, so beyond about 1,500 nodes it would take a third level.
+
+## Checkpoints of tests that only wait
+
+A test that slept in a tool took a checkpoint every 3 s, of 13 kB and eleven messages. Now a task takes another only once it has used 30 ms of processor time.
+By itself that took `waiting_jobs_never_stop_talking` from 8.9 messages a second for each job to 2.6 and 1.3, in one run before and two after, on a busy host.
+
 ## Measured
 
 [What a full cluster costs](../docs/scale.md#a-full-cluster), with the queue and without. In the simulator, an urgent job of 100 five-second tests ends after 6.0 to 6.6 s on 1,000 nodes of 16 slots with 900 jobs.
-That leaves out the upload of its program and the acknowledgement. On real nodes, `waiting_jobs_never_stop_talking` counts 5.7 messages a second for each job, from 16 to 18, and still fails.
+That leaves out the upload of its program and the acknowledgement. On real nodes, `waiting_jobs_never_stop_talking` counts 1.3 to 2.6 messages a second for each job, from 16 to 18, and still fails: it allows one.
 
 ## What is left
 
-- A list with no history starts its first test beside the slots, since it may be short. If that is long, its checkpoints cost about five messages a second. They are all that `waiting_jobs_never_stop_talking` still counts.
-- The accountant has a connection to every busy node, and a lead to each of its workers. A tree of accountants would mend the first.
+- A list with no history starts its first test beside the slots, since it may be short. So the jobs of `waiting_jobs_never_stop_talking` do not only wait. A count by kind gave half of what they add to that test's input log, and
+  most of the rest to asking, every 5 s, whether its checkpoint is still kept. To park such a test once it has proved long would end both, but a job of one long test would then wait for a slot.
+- A lead has a connection to each of its workers.
 - Most messages of a full cluster are the heartbeats of running tasks: twelve a second between each worker and each lead that it works for.

@@ -15,6 +15,8 @@ using schedule::Scheduler;
 // Beyond this, time for which a task is parked counts many times towards its next checkpoint.
 constexpr std::chrono::seconds kBriefParking{1};
 constexpr int kHasteWhileParked = 10;
+// Less is quicker to do again than to save, and copy to another node.
+constexpr std::chrono::milliseconds kLeastWorkSaved{30};
 
 }  // namespace
 
@@ -59,6 +61,13 @@ void AttemptCheckpoints::OnResumed(const Fetched& fetched) {
   driver_.Tell([&](Scheduler& scheduler) { scheduler.OnCheckpointTaken(start_.id, work); });
 }
 
+bool AttemptCheckpoints::HasOnlyWaited(const Occasion& occasion) {
+  if (saved_work_ && (!occasion.read_work || occasion.read_work() >= *saved_work_ + kLeastWorkSaved)) {
+    saved_work_.reset();
+  }
+  return saved_work_.has_value();
+}
+
 bool AttemptCheckpoints::IsDue(const Occasion& occasion) {
   if (fetched_) OnResumed(*std::exchange(fetched_, nullptr));
   if (writer_) return true;
@@ -69,6 +78,8 @@ bool AttemptCheckpoints::IsDue(const Occasion& occasion) {
     if (*saved_ > *parked_since_ && !is_wanted_) return false;
     unsaved += kHasteWhileParked * std::max(now - *parked_since_ - kBriefParking, Clock::duration());
   }
+  const bool is_routine = !is_wanted_ && !parked_since_ && !occasion.is_last;
+  if (is_routine && unsaved >= CheckpointPace::kShortestInterval && HasOnlyWaited(occasion)) return false;
   const auto may_checkpoint = [&](Scheduler& scheduler) { return scheduler.MayCheckpoint(start_.id); };
   if (is_wanted_ || (pace_.IsDue(unsaved, occasion) && (occasion.is_last || driver_.Tell(may_checkpoint)))) {
     writer_ = driver_.checkpoints().store().BeginWriting(name());
@@ -85,6 +96,7 @@ Result<> AttemptCheckpoints::Finish(const Result<Checkpoint>& checkpoint, const 
   pace_.OnTaken(cost);
   driver_.checkpoints().Charge(cost.processor);
   if (written) {
+    saved_work_ = checkpoint->work + cost.processor;
     if (parked_since_ || was_wanted) {
       spdlog::info("run {}: task {} is saved after {:.1f} s of work, since {}", ToString(start_.id.run),
                    start_.id.task.ToString(), std::chrono::duration<double>(checkpoint->work).count(),

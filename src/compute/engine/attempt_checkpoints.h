@@ -41,6 +41,8 @@ class AttemptCheckpoints final : public CheckpointKeeper, private BlobSource {
   CheckpointStore::Name name() const { return {start_.id.run, start_.id.task}; }
   Hash HashOfSpec() const;
   void OnResumed(const Fetched& fetched);
+  // Whether it has done next to nothing since its last checkpoint, as when it waits for a tool.
+  bool HasOnlyWaited(const Occasion& occasion);
 
   bool IsDue(const Occasion& occasion) override;
   bool Retain(const Hash& hash) override { return writer_->Retain(hash); }
@@ -54,6 +56,7 @@ class AttemptCheckpoints final : public CheckpointKeeper, private BlobSource {
   std::unique_ptr<CheckpointStore::Writer> writer_;  // While one is due.
   CheckpointPace pace_{start_.id.task.is_root()};
   std::optional<Clock::time_point> saved_;
+  std::optional<Clock::duration> saved_work_;  // Until it has done enough since.
   std::optional<Clock::time_point> parked_since_;
   std::atomic<bool> is_wanted_ = false;
   bool has_warned_ = false;

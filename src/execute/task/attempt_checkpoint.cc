@@ -42,7 +42,8 @@ bool Attempt::IsCheckpointDue(bool is_last, bool is_failing) {
   return keeper_->IsDue({.is_last = is_last,
                          .estimate_bytes = [estimate] { return estimate(true); },
                          .estimate_bytes_without_chunks = [estimate] { return estimate(false); },
-                         .is_failing = is_failing});
+                         .is_failing = is_failing,
+                         .read_work = [this] { return work_.Read(); }});
 }
 
 Result<bool> Attempt::FailsWith(const GateCall& call) const try {

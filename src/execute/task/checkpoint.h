@@ -44,6 +44,8 @@ class CheckpointKeeper {
     std::function<std::uint64_t()> estimate_bytes_without_chunks;
     // The task is at the call or the fault that fails it. It is asked only once.
     bool is_failing = false;
+    // As in Checkpoint, so far. It makes system calls. Null if that is not known.
+    std::function<std::chrono::nanoseconds()> read_work;
   };
 
   virtual ~CheckpointKeeper() = default;
