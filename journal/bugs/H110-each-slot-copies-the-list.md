@@ -16,7 +16,9 @@ again, and the waiters would hold every slot, and could not be cancelled.
 Decoding and checking a list now ask the budget at each test, so a run that has been stopped grows no further.
 
 **What is left:** the files. By reading, an abort copies every file's name in `Led::Gather`, `RecordWithSalvage`, `Recorder::RecordAbort` and the record's encoding, when the node is already full.
-To refuse those copies would lose finished tests, so the record must be written as a stream. There was no time for that.
+To refuse those copies would lose finished tests, so the record must be written as a stream. That is not done. Two copies have gone: joined tests are kept encoded, and the recorder no longer copies the record.
+By a sampling profile of one node, that took the peak heap of a list of 20,000 tests, with one small file each, from 5.9 kB for each test to 4.3. The aim is 200 bytes. The rest is spread over some twenty structures, of which the largest are the root's result,
+encoded and decoded (1.6 kB), and the cache's entries (0.5 kB).
 
 **Test:** `FileTables.ChildrenThatStartTogetherShareOneDecodingAndWaitForNoOthersRead`. In `tests/bounds/test_small_nodes.py`, `test_a_list_of_a_million_seeds_leaves_a_node_within_its_memory`; and
 `test_very_many_files_leave_a_node_within_its_memory`, which is expected to fail: it took a node of 128 MiB to 202.

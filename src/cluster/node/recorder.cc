@@ -87,7 +87,7 @@ Result<> Recorder::TryAnswer(const TaskResult& root) {
   for (unsigned losses = 1;; ++losses) {
     RunRecord record = TRY(computation_.SaveAnswer(root, stop_));
     if (hooks_.approve) TRY(hooks_.approve(record));
-    const Result<> done = Record(std::move(record));
+    const Result<> done = Record(record);
     if (!done && has_ended_tasks_ &&
         (done.error().code == ErrorCode::kPackLost || done.error().code == ErrorCode::kInTheWay)) {
       return Fail(ErrorKind::kUnavailable, ErrorCode::kMustStartAgain, "{}", done.error().message);
@@ -133,16 +133,18 @@ Result<> Recorder::RecordLessOfAbort(Error why, const Error& failure) {
   if (salvage_ && Record(*salvage_)) return {};
   // What is in packs takes no more room.
   Result<RunRecord> saved = computation_.SaveSalvage(why, 0, stop_);
-  const Result<> recorded = saved ? Record(*std::move(saved)) : std::unexpected(saved.error());
+  const Result<> recorded = saved ? Record(*saved) : std::unexpected(saved.error());
   if (recorded || hooks_.entry().must_keep_progress()) return recorded;
   why.message += "; its tasks' files could not be kept: " + NameFullDisk(failure, catalog_.vault).message;
-  return Record(TRY(computation_.SoFar(StatusAfter(why), why.message)));
+  RunRecord least = TRY(computation_.SoFar(StatusAfter(why), why.message));
+  return Record(least);
 }
 
-Result<> Recorder::Record(RunRecord record) {
+Result<> Recorder::Record(RunRecord& record) {
   const RunId run = hooks_.entry().id;
   const RunStatus status = record.status;
   const FileRef saved = TRY(computation_.SaveResults(record, After(0s) - start_, stop_));
+  if (IsAnswer(status)) record.files.clear();  // The check reads them back.
   std::future<Result<>> intact = StartChecking(saved, catalog_.vault);
   const std::vector<FileRef> files = TRY(catalog_.holdings.FilesOf({.file = saved, .role = PartRole::kResults}));
   Part results = Part::OfResults(saved, files);

@@ -33,7 +33,8 @@ class Recorder {
  private:
   Result<> TryAnswer(const TaskResult& root);
   Result<> AwaitRoomHere(const TaskResult& root, const Error& refusal, WaitForRoom& room);
-  Result<> Record(RunRecord record);
+  // It may name a million files, so it is not copied; and an answer's are dropped from it once they are saved.
+  Result<> Record(RunRecord& record);
   // Adds the parts that have the record's packs, and secures the entry.
   Result<> Secure(RunEntry& entry, const RunRecord& record, const Failures& failures, bool is_retry);
   bool may_hand_over() const { return hooks_.entry().handovers < kMaxHandovers; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "compute/schedule/indexes.h"
@@ -19,14 +20,16 @@ class JoinedChildren {
   std::uint32_t forked() const { return forked_; }  // Abandoned ones too.
   const schedule::Indexes& numbers() const { return numbers_; }
   // In the order of their joins. One with nothing to add is left out.
-  const std::vector<Salvage::Child>& children() const { return children_; }
+  std::vector<Salvage::Child> ListChildren() const;
+  std::optional<Salvage::Child> Find(const TaskId& task) const;
   // What a child that has not been joined has to add.
   Salvage::Child Unjoined(const TaskId& task, TaskResult result) const;
 
  private:
   std::uint32_t forked_ = 0;
   schedule::Indexes numbers_;
-  std::vector<Salvage::Child> children_;
+  // By number. They are encoded, which takes an eighth of the memory, since there may be a million.
+  std::deque<std::pair<std::uint32_t, Bytes>> children_;
   std::map<std::uint32_t, std::size_t> published_pieces_;  // Of children whose joins are yet to be witnessed.
 };
 

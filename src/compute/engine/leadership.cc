@@ -70,8 +70,7 @@ std::size_t Leadership::SkipPublishedText(std::size_t count, Position& position)
 
 std::optional<Salvage::Child> Leadership::FindJoined(const TaskId& task) {
   const std::lock_guard lock(publish_mutex_);
-  const auto found = std::ranges::find(joined_.children(), task, &Salvage::Child::task);
-  return found == joined_.children().end() ? std::nullopt : std::optional(*found);
+  return joined_.Find(task);
 }
 
 schedule::Indexes Leadership::JoinedNumbers() {

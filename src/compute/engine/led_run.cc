@@ -258,7 +258,7 @@ class Led final : public LedRun {
       all.dropped = driver_.Tell([&](Scheduler& /*scheduler*/) { return dropped_; });
       all.forked = schedule::Indexes(schedule::Interval(0, joined.forked())) - all.dropped;
     }
-    Salvage salvage{.ended = joined.children(), .blobs = std::make_unique<SalvageReader>(driver_, site_, stop)};
+    Salvage salvage{.ended = joined.ListChildren(), .blobs = std::make_unique<SalvageReader>(driver_, site_, stop)};
     AddSavedAnswers(all, joined.numbers(), stop);
     salvage.dropped = DroppedChildren();
     if (!all.forked.empty()) salvage.forked = all.forked.rbegin()->upper();
