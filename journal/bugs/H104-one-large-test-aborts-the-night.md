@@ -1,6 +1,6 @@
 # H104: one large test aborts its whole list
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
@@ -27,9 +27,6 @@ That such a test cannot spill, and so has no verdict, is [K52](K52-bookkeeping-c
 `BudgetTest.StopsAStakeThatGrowsWithoutAskingForRoom` shows the first. `test_tests_that_each_fit_alone_take_turns` shows the second: it failed 6 times in 6 before, and passed 6 times in 6 after.
 Tests that give way repeat their work, on slots that would otherwise be idle.
 
-**What is left:** A tester of that fix ran 12 tests that each write 16,000 scattered pages and then fork, on four slots and 64 MiB. The list was aborted with no test named, 3 times in 3; on one slot it passes. The cause is untraced. A test's children now have stakes too, which did not mend it: six tests ended before the run was stopped, so what they leave behind may be what grows.
-`test_tests_that_fork_and_each_fit_alone_take_turns` is expected to fail.
-
-**Breaks:** P64.
-
-**Known issue:** Tests that each write to so many scattered pages that only one fits its node, and that then fork, can abort their list on several slots. Raise `--memory`, or use fewer slots.
+**A fourth cause.** Twelve tests that each write 16,000 scattered pages and then fork aborted their list on four slots and 64 MiB, with no test named. A log showed that stakes were just under half of the account: each test's sandbox is charged
+to the run, and is in no stake. And the tests that had ended left up to 27 MiB of holes in the heap, so the limit came while the others were still small. Tests now take turns whenever two or more hold a sixteenth of the memory. Only blame still needs most of the account.
+To evict the small blobs and trim the heap freed under 1 MiB. To let a heap with holes go a sixteenth further was not enough by itself, and was dropped. The test is `test_tests_that_fork_and_each_fit_alone_take_turns`.

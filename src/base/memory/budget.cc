@@ -309,15 +309,18 @@ bool MemoryBudget::StopLargestStake(const Account* asker, std::uint64_t wanted_b
     staked_bytes += stake->bytes();
     if (stake->state_ == kGoing) going.emplace_back(stake->bytes(), stake);
   }
-  if (staked_bytes <= bytes / 2) return false;
+  // Each also has a sandbox, which is in no stake. So large ones first take turns, which blames nobody.
+  const bool are_most = staked_bytes > bytes / 2;
+  if (!are_most && (going.size() < 2 || staked_bytes <= Sixteenths(1))) return false;
   if (going.empty()) return true;  // Their memory is on its way back.
   // The oldest is spared while the others hold enough to matter, so that one always gets to its end.
-  const bool spares_oldest = going.size() > 1 && staked_bytes - going.front().first > Sixteenths(1) / 2;
+  const bool spares_oldest = going.size() > 1 && (!are_most || staked_bytes - going.front().first > Sixteenths(1) / 2);
   const auto [largest_bytes, largest] = std::ranges::max(going | std::views::drop(spares_oldest ? 1 : 0));
   if (IsCrowdedOutLocked(*account, bytes)) {
     largest->state_ = kCrowdedByOtherRuns;
   } else {
-    largest->state_ = SharesBlame(staked_bytes - largest_bytes, largest_bytes) ? kCrowdedByOwnRun : kTooLarge;
+    const bool is_to_blame = are_most && !SharesBlame(staked_bytes - largest_bytes, largest_bytes);
+    largest->state_ = is_to_blame ? kTooLarge : kCrowdedByOwnRun;
   }
   largest->stopped_at_ = Clock::now();
   lock.unlock();
