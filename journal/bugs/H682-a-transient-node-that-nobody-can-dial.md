@@ -1,6 +1,6 @@
 # H682: a transient node that nobody can dial is listed, and says nothing
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of transient nodes
 
@@ -9,10 +9,9 @@ Once the firewall was gone, they took tasks. With an `--address` that names no h
 
 **Cause:** a transient node judges itself, and only by what it dials. The standing node that registers it never dials back.
 
-**Tried:** no fix. A test of the port while the node registers would hold one of the standing node's threads for each blocked host, so it needs a request that is answered later.
+**Fix:** a new node's reports ask to be dialled until that has succeeded. The standing node begins a trial dial, and gives its outcome with a later report, so no thread waits for a blocked host. The node logs a failure once.
+It stays listed, since a node that it dials itself can still lend it tasks.
 
-**Test:** `tests/progress/test_transient_nodes.py::test_one_that_nobody_can_dial_says_so`, which is expected to fail.
+**Test:** `tests/progress/test_transient_nodes.py::test_one_that_nobody_can_dial_says_so`, and `Transient.OneLearnsWhetherItCanBeDialled` in the simulator.
 
-**Breaks:** P76.
-
-**Known issue:** A transient node whose port is blocked, or whose `--address` is wrong, is listed with its slots but gets no task, and does not say so.
+**Cost:** one connection for each node that joins, and one every few seconds for each that is blocked.

@@ -262,7 +262,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | fixed |
 | [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | fixed |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
-| [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
+| [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | fixed |
 | [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | open |
 | [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | fixed |
 | [H107](H107-end-of-a-hung-test.md) | `wave` and `peek --end` of a hung test never returned | fixed |
@@ -316,7 +316,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H668](H668-a-stray-exit-aborts-the-job.md) | A stray value in a task's exit aborted its job | fixed |
 | [H669](H669-a-slow-founder-calls-for-recover.md) | A new cluster whose first etcd was slow to start called for `recover` | fixed |
 | [H670](H670-a-leads-memory-behind-a-late-child.md) | A lead's memory can rise too far behind a late child | open |
-| [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | open |
+| [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | fixed |
 | [H700](H700-a-rerun-that-hangs-is-never-stopped.md) | A rerun that hangs is neither timed out nor aborted | open |
 | [H730](H730-sound-tests-given-up-for-the-spill-of-ended-ones.md) | Sound tests are given up for the spill of those that have ended | fixed |
 | [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) | A loop of joins outlasts its `timeout` thousands of times over | fixed |

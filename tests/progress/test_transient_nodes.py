@@ -111,7 +111,6 @@ def test_a_pool_is_bounded_and_its_key_opens_nothing_else(start_cluster):
 
 
 @pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
-@pytest.mark.xfail(reason="H682: no standing node dials back", strict=True, raises=AssertionError)
 def test_one_that_nobody_can_dial_says_so(tmp_path):
     with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
         cluster.up(3, *FLAGS).close_port_number(FIRST_PORT)

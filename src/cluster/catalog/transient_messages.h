@@ -34,8 +34,9 @@ struct ReportTransient {
     std::optional<ClusterConfig> config;  // If it is later.
     Hash digest;
     std::optional<Neighbourhood> neighbourhood;  // If its digest is another.
+    std::optional<std::string> dial_problem;     // Once a dial that it wanted has ended. Empty if that succeeded.
     TINE_FIELDS(id, lease, config, digest, neighbourhood)
-    TINE_ADDED_FIELDS()
+    TINE_ADDED_FIELDS(dial_problem)
   };
   Purpose purpose{};
   etcd::Transient self;
@@ -43,8 +44,9 @@ struct ReportTransient {
   etcd::LeaseId lease{};
   std::uint64_t generation = 0;
   Hash digest;
+  bool wants_dial = false;  // To learn whether others can reach its port.
   TINE_FIELDS(purpose, self, id, lease, generation, digest)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(wants_dial)
 };
 
 // Which nodes etcd now names as the run's holders.

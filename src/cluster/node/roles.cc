@@ -120,7 +120,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       peers_(surroundings.transport, health_, ViewOf(config.cluster, {}),
              std::bind_front(&PeerService::Handle, &peer_service_)),
       config_relay_(peers_, surroundings.membership, config.cluster),
-      transient_registry_(surroundings.store, config_relay_),
+      transient_registry_(surroundings.store, config_relay_, surroundings.transport),
       pack_saver_(peers_, config.slots, config.data_dir / kSpillFolder),
       task_services_(peers_, pack_saver_, RecordsOf(catalog_, configs_), cluster_),
       engine_(surroundings.start_engine(

@@ -1,5 +1,7 @@
 #include "cluster/node/transient_link.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tine {
 namespace {
 
@@ -16,6 +18,8 @@ Result<bool> TransientLink::Report(ReportTransient::Purpose purpose) {
   const MutexLock lock(mutex_);
   report_.purpose = purpose;
   ReportTransient::Reply reply = TRY(AskLocked(report_));
+  if (!report_.id) report_.wants_dial = true;  // It listens by its next report.
+  if (reply.dial_problem) OnDialled(*reply.dial_problem);
   report_.id = news_.id = reply.id;
   report_.lease = reply.lease;
   report_.digest = reply.digest;
@@ -25,6 +29,15 @@ Result<bool> TransientLink::Report(ReportTransient::Purpose purpose) {
     report_.generation = news_.cluster.generation;
   }
   return reply.neighbourhood || reply.config;
+}
+
+// It goes on asking until a dial succeeds.
+void TransientLink::OnDialled(const std::string& problem) {
+  report_.wants_dial = !problem.empty();
+  if (std::exchange(news_.cannot_be_dialled, report_.wants_dial) == report_.wants_dial) return;
+  if (problem.empty()) return spdlog::info("the cluster can now dial this node");
+  spdlog::warn("the cluster cannot dial this node at {} ({}), so it may get no task; check --address and the firewall",
+               report_.self.address.ToString(), problem);
 }
 
 TransientLink::News TransientLink::news() const {

@@ -27,6 +27,7 @@ class TransientLink {
     NodeId id{};
     ClusterConfig cluster;
     Neighbourhood neighbourhood;
+    bool cannot_be_dialled = false;  // By the last standing node that tried.
   };
   // One try. Whether there is other news() than before.
   Result<bool> Report(ReportTransient::Purpose purpose);
@@ -43,6 +44,7 @@ class TransientLink {
     refusals_ = 0;
     return reply;
   }
+  void OnDialled(const std::string& problem) REQUIRES(mutex_);
   NodeId ChooseNode() REQUIRES(mutex_);
   Error MoveOn(Error error) REQUIRES(mutex_);
 

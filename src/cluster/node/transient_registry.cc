@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMostHostBytes = 255;
 constexpr int kMostClaims = 8;  // For one report. More fail only while this node's roster is far behind.
+constexpr std::chrono::milliseconds kLongestDial{4000};
 
 }  // namespace
 
@@ -16,6 +17,8 @@ void TransientRegistry::SetNeighbourhood(Neighbourhood neighbourhood) {
   const MutexLock lock(mutex_);
   neighbourhood_ = std::move(neighbourhood);
   digest_.reset();
+  std::erase_if(dials_,
+                [&](const auto& one) REQUIRES(mutex_) { return !neighbourhood_.transients.contains(one.first); });
 }
 
 etcd::Transients TransientRegistry::transients() const {
@@ -41,7 +44,22 @@ Result<ReportTransient::Reply> TransientRegistry::Serve(const User& user, Report
   if (!digest_) digest_ = HashBytes(Encode(neighbourhood_));
   reply.digest = *digest_;
   if (reply.digest != report.digest) reply.neighbourhood = neighbourhood_;
+  if (report.wants_dial && neighbourhood_.transients.contains(reply.id)) reply.dial_problem = DialBack(reply.id);
   return reply;
+}
+
+std::optional<std::string> TransientRegistry::DialBack(NodeId id) {
+  const auto [found, is_new] = dials_.try_emplace(id, std::make_shared<Dial>());
+  const std::shared_ptr<Dial> dial = found->second;
+  if (is_new) {
+    transport_.TestDial(id, After(transport_.timeout_scale()(kLongestDial)), [dial](const Result<>& dialled) {
+      const MutexLock lock(dial->mutex);
+      dial->problem = dialled ? "" : dialled.error().message;
+    });
+  }
+  const MutexLock lock(dial->mutex);
+  if (dial->problem) dials_.erase(found);
+  return dial->problem;
 }
 
 Result<> TransientRegistry::Register(const Pool& pool, ReportTransient& report) {

@@ -107,6 +107,28 @@ TEST(Transient, DISABLED_LosingAllAtOnceLosesNothingOnAThousandNodes) {
   CheckLosingAllLosesNothing(1, 200, 800, 16, 100);
 }
 
+// H682.
+TEST(Transient, OneLearnsWhetherItCanBeDialled) {
+  CheckScenario(3, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    scenario.SaveRun();
+    const NodeId open = cluster.AddTransient();
+    const NodeId closed = cluster.AddTransient();
+    cluster.ClosePort(closed, 30s);
+    const auto knows = [&](NodeId node) {
+      return cluster.transient(node) != nullptr && cluster.transient(node)->link().news().cannot_be_dialled;
+    };
+    bool has_learned = false;
+    scenario.Finish("the port is open again", [&] {
+      while (cluster.is_closed(closed) || knows(closed)) {
+        has_learned |= knows(closed);
+        if (knows(open)) cluster.Breach("a sound node thinks that it cannot be dialled");
+        cluster.threads().Sleep(250ms);
+      }
+    });
+    if (!has_learned) cluster.Breach("it never learned that it could not be dialled");
+  });
+}
+
 TEST(Transient, TheirTasksGoOnInIdleSlotsFromTheirCheckpoints) {
   CheckScenario(6, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.SetCheckpointInterval(2s);

@@ -15,6 +15,7 @@ class TransientProcess {
   void Join(schedule::testing::SimulatedNode& scheduler);
 
   Wire& wire() { return wire_; }
+  TransientLink& link() { return link_; }
   TransientRoles& roles() { return *roles_; }
   ModelEngine& engine() { return *engine_; }
 
