@@ -939,12 +939,12 @@ These two are no fault tests, and have had no second reader:
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `rerun` and `why` too | The page offers them now. Each must give its documented exit code and its words. The test showed that the page offered a rerun of a test that had not ended, and `why` while the run went on; it no longer does |
 | The flow `terminal.py` restores SIGINT's default action in its child | The native run, which is the oracle, hung whenever the suite ran in the background, which ignores that signal. Our first guess, a race with the shell's `exec`, was wrong |
 
-## Relays, dialling back, and tests that take turns
+## Relays, and dialling back
 
 | Test | Change |
 |---|---|
 | `JobQueue.SlotsAreFilledAgainAfterAnyFaultOfAnyNode` | Its body is now a function, which a second test calls with more nodes. Its seeds, sizes and limits are the same |
-| `test_one_that_nobody_can_dial_says_so`, `test_tests_that_fork_and_each_fit_alone_take_turns` | No longer expected to fail (H682, H104) |
+| `test_one_that_nobody_can_dial_says_so` | No longer expected to fail (H682) |
 
 `tine debug` now [opens a command](gdb-on-commands.md), on purpose. These are no fault tests:
 

@@ -1,6 +1,6 @@
 # H104: one large test aborts its whole list
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the core
 
@@ -29,4 +29,11 @@ Tests that give way repeat their work, on slots that would otherwise be idle.
 
 **A fourth cause.** Twelve tests that each write 16,000 scattered pages and then fork aborted their list on four slots and 64 MiB, with no test named. A log showed that stakes were just under half of the account: each test's sandbox is charged
 to the run, and is in no stake. And the tests that had ended left up to 27 MiB of holes in the heap, so the limit came while the others were still small. Tests now take turns whenever two or more hold a sixteenth of the memory. Only blame still needs most of the account.
-To evict the small blobs and trim the heap freed under 1 MiB. To let a heap with holes go a sixteenth further was not enough by itself, and was dropped. The test is `test_tests_that_fork_and_each_fit_alone_take_turns`.
+Before, that list was aborted 3 times in 3, after four or five tests. After, it was aborted once in 20.
+
+**What is left:** that one time, eleven tests had passed, and the last was stopped with its run. The likely cause is those holes, which the budget counts as used. To evict the small blobs and trim the heap freed under 1 MiB.
+To let a heap with holes go a sixteenth further left one abort in 30, so it was dropped. `test_tests_that_fork_and_each_fit_alone_take_turns` is still expected to fail.
+
+**Breaks:** P64.
+
+**Known issue:** Tests that each write to so many scattered pages that only one fits its node, and that then fork, can now and then abort their list on several slots. Raise `--memory`, or use fewer slots.

@@ -262,7 +262,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | fixed |
 | [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | fixed |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
-| [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | fixed |
+| [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
 | [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | open |
 | [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | fixed |
 | [H107](H107-end-of-a-hung-test.md) | `wave` and `peek --end` of a hung test never returned | fixed |

@@ -109,6 +109,7 @@ def test_tests_that_each_fit_alone_take_turns(start_cluster, compile_program, tm
     assert outcome.code == 0, outcome
 
 
+@pytest.mark.xfail(reason="H104: the run is stopped. It is a race", strict=False, raises=AssertionError)
 def test_tests_that_fork_and_each_fit_alone_take_turns(tine, compile_program, tmp_path):
     forks = "tine::parallel_for(16, [](size_t) { for (volatile long turn = 0; turn < 3'000'000;) turn = turn + 1; }); }"
     program = compile_program("#include <tine/tine.h>" + SCATTERS_STORES.rstrip().removesuffix("}") + forks)
