@@ -944,6 +944,7 @@ These two are no fault tests, and have had no second reader:
 | Change | Why |
 |---|---|
 | `test_looking_inside_a_command_is_refused_by_name` and the test of failed steps no longer expect `debug` to be refused | `test_gdb_on_commands.py` opens both. `peek`, `blame` and `wave` are still refused |
+| `test_reports_offer_gdb_for_a_bench_and_not_for_a_command` is now `..._for_a_command_as_for_a_bench` | Each report must offer `tine debug` for both. The page's `verb` is gone |
 
 ## Release 0.7.0: JUnit that CI servers read
 

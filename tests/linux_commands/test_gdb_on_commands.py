@@ -1,5 +1,7 @@
 """`tine debug` opens the process of a command that failed, with all that it needs from the run."""
 
+import json
+import shlex
 import shutil
 import subprocess
 from pathlib import Path
@@ -127,10 +129,11 @@ def test_a_step_is_opened_as_a_command_is(tine, tmp_path, compile_program):
     assert refused.code == 2 and "--process is for a command" in refused.stderr, refused
 
 
-def test_a_failure_on_a_cluster_opens(start_cluster, tmp_path):
+def test_the_mornings_command_opens_a_failure_on_a_cluster(start_cluster, tmp_path):
     cluster = start_cluster(1)
-    run = cluster.run("--tests", prepare(tmp_path / "bench", {"crash": TESTS["crash"]})).result["run"]
-    assert at("crashes") in gdb(cluster, run, "crash", **END)
+    cluster.run("--tests", prepare(tmp_path / "bench", {"crash": TESTS["crash"]}))
+    (listed,) = json.loads(cluster.check("ls", "--json"))
+    assert at("crashes") in cluster.check(*shlex.split(listed["first_error"]["debug"])[1:], "--", "-nx", "-batch")
 
 
 VPI = r"""

@@ -271,7 +271,7 @@ def test_looking_inside_a_command_is_refused_by_name(words, tine, folder):
     assert refused.code == 2 and "is a command" in refused.stderr, refused
 
 
-def test_reports_offer_gdb_for_a_bench_and_not_for_a_command(tine, folder, compile_program, tmp_path):
+def test_reports_offer_gdb_for_a_command_as_for_a_bench(tine, folder, compile_program, tmp_path):
     def get(path):
         with urlopen(f"{address}/api/{path}") as reply:
             return json.load(reply)
@@ -279,15 +279,13 @@ def test_reports_offer_gdb_for_a_bench_and_not_for_a_command(tine, folder, compi
     ran = run_list(tine, folder, {"command": {"command": "exit 1"}, "bench": ["exit=1"]}, "--junit", tmp_path / "junit.xml",
                    compile_program(SUBJECT))
     run, junit = ran.result["run"], (tmp_path / "junit.xml").read_text()
-    assert "tine debug" not in ran.stderr and f"tine logs {run} --task command" in junit and f"tine debug {run} --task bench" in junit
+    assert f"tine debug {run} --task command" in junit and f"tine debug {run} --task bench" in junit
     (listed,) = json.loads(tine.check("ls", "--json"))
-    assert listed["first_error"]["replay"] and listed["first_error"]["debug"] is None, listed
+    assert listed["first_error"]["replay"] and listed["first_error"]["debug"] == f"tine debug {run} --task 0.0 --end", listed
 
     page = tine.start("dashboard", env={"BROWSER": "true"})
     address = wait_until(lambda: page.text_so_far().strip().rstrip("/"), "the address is printed")
-    groups = get(f"run/{run}")["tests"]["groups"]
-    assert {test["name"]: test["verb"] for group in groups for test in group["tests"]} == {"command": "logs", "bench": "debug"}
-    assert ["debug" in get(f"test/{run}/{task}")["verbs"] for task in ("0.0", "0.1")] == [False, True]
+    assert ["debug" in get(f"test/{run}/{task}")["verbs"] for task in ("0.0", "0.1")] == [True, True]
 
 
 def test_a_list_has_one_answer_on_any_nodes(tine, folder):

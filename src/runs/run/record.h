@@ -50,7 +50,7 @@ struct RunStats {
 struct Cause {
   TaskId task;  // Empty if no task is to blame.
   std::string reason;
-  bool is_command = false;  // Which `tine debug` refuses.
+  bool is_command = false;  // Which `tine debug` is best asked to open at its end.
   TINE_FIELDS(task, reason)
   TINE_ADDED_FIELDS(is_command)
 };

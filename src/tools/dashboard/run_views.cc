@@ -95,7 +95,7 @@ Result<bool> AddTextOfEndedTest(RunService& service, const TaskId& task, const s
 }
 
 // Those of `tine replay`, `debug` and `logs` that would not refuse the task. None, until the run has ended.
-Result<Json> VerbsForAnyTask(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
+Result<Json> VerbsFor(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
   const RunRecord& record = manifest.record;
   if (!IsFinished(record.status) || record.stats.tasks == 0) return Json::array();
   if (task.is_root() && manifest.spec.job.tests && !TRY(ReadTestList(manifest.spec.job, blobs)).boot) {
@@ -109,16 +109,6 @@ Result<Json> VerbsForAnyTask(const Manifest& manifest, const TaskId& task, BlobS
   if (TRY(HasTextOf(task, record, blobs))) return Json::array({"debug", "logs"});
   const bool was_forked = task.depth() == 1 && task.number() < record.children_forked.value_or(0);
   return was_forked ? Json::array({"debug"}) : Json::array();
-}
-
-Result<Json> VerbsFor(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
-  Json verbs = TRY(VerbsForAnyTask(manifest, task, blobs));
-  if (verbs.empty() || !manifest.spec.job.tests || task.depth() != 1) return verbs;
-  const TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
-  if (task.number() < list.tests.size() && list.setups[list.tests[task.number()].setup].command) {
-    std::erase(verbs.get_ref<Json::array_t&>(), "debug");
-  }
-  return verbs;
 }
 
 Result<Json> EndOfLogs(const RunRecord& record, const std::string& test, BlobSource& blobs) {

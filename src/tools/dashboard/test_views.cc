@@ -62,7 +62,6 @@ Json GroupsJson(std::span<const TestGroup> groups) {
       tests.push_back({{"name", test->label()},
                        {"task", test->task.ToString()},
                        {"word", test->task_word()},
-                       {"verb", test->verb_to_look()},
                        {"seed", test->seed ? Json(*test->seed) : Json()},
                        {"new", test->is_new()}});
       // As text, since it may be too large for a number of the page's.

@@ -102,10 +102,10 @@ std::string StartOfCase(const JunitSuite& suite, const TestCase& test, const Sig
   if (test.is_green()) return notes.empty() ? xml : fmt::format("{}      <system-out>{}</system-out>\n", xml, notes);
   const auto add = [&](std::string_view tag, const std::string& message, const std::string& type,
                        const std::string& reason) {
-    xml += fmt::format("      <{0} message=\"{1}\"{2}>{3}\n{4}to look: tine {5} {6}</{0}>\n", tag,
+    xml += fmt::format("      <{0} message=\"{1}\"{2}>{3}\n{4}to look: tine debug {5}</{0}>\n", tag,
                        shorten(XmlAttribute(message)),
                        type.empty() ? "" : fmt::format(" type=\"{}\"", shorten(XmlAttribute(type))),
-                       shorten(XmlText(reason)), notes, test.verb_to_look(), XmlText(WhereIs(suite, test)));
+                       shorten(XmlText(reason)), notes, XmlText(WhereIs(suite, test)));
   };
   if (test.waived) add("skipped", "waived: " + test.waived->reason, "", test.waived->failure);
   if (test.failure) add("failure", *test.failure, signatures.Of(FirstErrorOf(test)), *test.failure);

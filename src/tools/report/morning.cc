@@ -56,9 +56,10 @@ Commands CommandsFor(const RunSummary& run) {
   // A conflict is found only by the join, and so not by running the task alone.
   const bool alone = run.status == RunStatus::kFailed && !task.is_root();
   return {.replay = alone ? fmt::format("tine replay {} --task {}", id, task.ToString()) : "tine replay " + id,
-          .debug = run.gist.cause->is_command || (run.test_count > 0 && !IsAnswer(run.status))
+          .debug = run.test_count > 0 && !IsAnswer(run.status)
                        ? ""
-                       : fmt::format("tine debug {} --task {}", id, task.empty() ? "0" : task.ToString())};
+                       : fmt::format("tine debug {} --task {}{}", id, task.empty() ? "0" : task.ToString(),
+                                     run.gist.cause->is_command ? " --end" : "")};
 }
 
 }  // namespace tine

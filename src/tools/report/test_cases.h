@@ -70,8 +70,6 @@ struct TestCase {
   std::string_view section() const;
   // Its name, or else its id.
   std::string label() const;
-  // Of the `tine` command by which to look into it, once its run has ended.
-  const char* verb_to_look() const { return is_command ? "logs" : "debug"; }
   // What to give --task, as a word for the shell.
   std::string task_word() const;
 };

@@ -60,7 +60,7 @@ std::string DescribeMember(const TestGroup::Member& member, std::string_view clu
   if (test.seed) notes.push_back(fmt::format("seed {}", *test.seed));
   if (const auto time = SimulatedTimeOf(test)) notes.push_back(fmt::format("at time {}", *time));
   if (test.is_new()) notes.emplace_back("new");
-  const char* verb = !IsFinished(member.run->status) ? "logs" : test.is_left_over ? test.verb_to_look() : "replay";
+  const char* verb = !IsFinished(member.run->status) ? "logs" : test.is_left_over ? "debug" : "replay";
   const std::string command =
       fmt::format("  tine {} {} --task {}{}", verb, ToString(member.run->id), test.task_word(), cluster_flag);
   return notes.empty() ? command : fmt::format("{:54}  # {}", command, fmt::join(notes, ", "));

@@ -76,7 +76,7 @@ export class FailedTests {
       ['Test', (test) => [link(test), ' ', newBadge(test), test.simulated_time && h('span.faint', ` at time ${count(BigInt(test.simulated_time))}`)], 'wide'],
       ...runColumns.map(([heading, show, kind]) => [heading, (test) => show(test.run), kind]),
       ['Seed', (test) => test.seed, 'number'],
-      ['Debug', (test) => command(`tine ${isActive(test.run) ? 'logs' : test.verb} ${test.run.run} --task ${test.word}`)],
+      ['Debug', (test) => command(`tine ${isActive(test.run) ? 'logs' : 'debug'} ${test.run.run} --task ${test.word}`)],
     ];
   }
 
