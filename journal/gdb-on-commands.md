@@ -29,7 +29,8 @@ privately, which going backwards would need. Without that, all runs where it lie
 ## How it was checked
 
 Seeded C programs with threads, forks, an exec, `dlopen` and signals are walked by a seeded series of up to 80 commands, natively and under Tine, and every backtrace and value must be the same. With their threads
-racing, their text must be the same with and without gdb; it has the threads' order, `rdtsc`, an inode number and a sum of their own code. Those walks found three faults before anything landed:
+racing, their text must be the same with and without gdb; it has the threads' order, `rdtsc`, an inode number and a sum of their own code. The suite has 4 seeds, and 32 passed with `TINE_TEST_GDB_SEEDS=32`.
+The walks found three faults before anything landed:
 
 - gdb forgets a breakpoint in a library that is unloaded, and never clears it. It was hit for ever once the library came back. A breakpoint now goes with its mapping.
 - `next` over a line with 40,000 turns of a loop had not ended after 90 s, at a round trip for each instruction. The kernel now steps through a range by itself.
