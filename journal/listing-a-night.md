@@ -42,8 +42,9 @@ On one host, at a load of over 100 on 32 cores; one run each.
 With 7 jobs on 8 nodes and 30 people (`make bench-standing`), the slowest of 60 took 0.13 s for `ls` and for `tests`, and 0.06 s for the page. A run with 900 jobs was stopped before it had figures: its 16 nodes took
 about a third of a core each, with over a thousand sleeping tests, and that was more than the shared host could spare.
 
-The reproducer counts all of etcd's requests around one `ls`, the cluster's own too, and allows 100. It counted 204. etcd's log showed that most were not the command's: nodes that start together made their indexes' rounds and audits
-at the same moments for ever after, up to 200 requests at once. Each node now has a phase of its own, by its id. That saves no request, but the count was then 63, in one run.
+The reproducer still fails. It counts all of etcd's requests around one `ls`, the cluster's own too, and allows 100. It counted 204. etcd's log showed that most were not the command's: nodes that start together made their indexes' rounds and audits
+at the same moments for ever after, up to 200 requests at once. With a phase for each node, by its id, the count was 63 in one run. That was taken back, since `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` then failed:
+it seems to pass only because a round falls within its limit. An index that also caught up on each change of the view might mend both.
 
 ## Wrong guesses
 

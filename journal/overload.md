@@ -38,8 +38,9 @@ On 8 of a busy host's 32 cores, once for each row. The load is the host's as the
 | And kept handshakes, a wary witness, and asking one node for the configuration | 73 | 6 s | 556 | 0 |
 | And no second handshake with a member, and slower dials of held nodes | 32 | 8 s | 383 | 0 |
 | And only routine dials while strained | 81 | 11 s | 250 | 0 |
+| The same, with [relays](one-queue.md#relays) | About 90 | 14 s | 409 | 1 |
 
-At rest the cluster makes about 70 connections a second, and we wanted under five times that, and a job within 10 s. Only one run of the five met both. In the simulator, without strain and the brake, the first job took 59 s.
+At rest the cluster makes about 70 connections a second, and we wanted under five times that, and a job within 10 s. Only one run of the six met both. In the simulator, without strain and the brake, the first job took 59 s.
 Nearly every lease is still lost. The rules of the second row were not measured apart.
 
 | 20,000 tiny tests on 128 nodes | Load | Seconds | Messages for each test | New connections |
@@ -48,8 +49,9 @@ Nearly every lease is still lost. The rules of the second row were not measured 
 | The rules above | 51 | 7.4 | 3.4 | 3,994 |
 | Only as many nodes as the tests' durations pay for | 17 | 11.7 | 5.2 | 4,498 |
 | As their processor time pays for, for a list's first 5 s | 77 | 6.0 | 1.65 | 1,468 |
+| A later build, with relays | About 90 | 3.2 | 0.32 | 217 |
 
-Durations did no good, since on a crowded host they grow with each node that joins. Eight nodes send 0.12 messages for each test, so the aim of five times that is missed.
+Durations did no good, since on a crowded host they grow with each node that joins. Eight nodes send 0.12 to 0.14 messages for each test, so only the last run met the aim of five times that.
 
 900 submissions at once, on 32 nodes that share three cores with the clients: 0.6.0 took 184 in 150 s, at a load of 195. With the client's kept handshakes, but before the turnstile, 193 were taken, at 176; refusals fell from 651 to 338, and the rest were still waiting.
 It was not run again. On eight cores 0.6.0 takes all 900.

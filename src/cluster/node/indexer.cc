@@ -49,11 +49,8 @@ std::map<unsigned, std::shared_ptr<ShardIndex>> Indexer::ChooseShards(const Clus
 void Indexer::WakeRepairer() { peers_.Tell(std::array{peers_.self()}, RepairSoon()); }
 
 void Indexer::Run(const std::stop_token& stop) {
-  // Nodes that start together would otherwise all read etcd at the same moments, for as long as they run.
-  constexpr int kPhases = 31;
-  const auto phase = static_cast<int>(std::to_underlying(peers_.self()) % kPhases * 12 % kPhases) + 1;
-  Deadline next_round = After(std::chrono::milliseconds(kRoundInterval) * phase / kPhases);
-  Deadline next_audit = After(std::chrono::milliseconds(kAuditInterval) * phase / kPhases);
+  Deadline next_round;
+  Deadline next_audit = After(kAuditInterval);
   for (std::chrono::nanoseconds pause = 1h; inbox_->wakeup.Sleep(pause, stop);) {
     const std::shared_ptr<const ClusterView> view = peers_.view();
     const auto indexes = ChooseShards(*view);
@@ -71,8 +68,8 @@ void Indexer::Run(const std::stop_token& stop) {
 
     const bool is_round = Passed(next_round);
     const bool is_audit = is_round && Passed(next_audit);
-    while (is_round && Passed(next_round)) next_round += kRoundInterval;
-    while (is_audit && Passed(next_audit)) next_audit += kAuditInterval;
+    if (is_round) next_round = After(kRoundInterval);
+    if (is_audit) next_audit = After(kAuditInterval);
     const std::vector<unsigned> own = StewardedShards(*view, peers_.self());
     pause = indexes.empty() ? 1h : next_round - After(0s);
     if (!failing_.empty()) pause = std::min<std::chrono::nanoseconds>(pause, kRetryInterval);
