@@ -100,6 +100,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
   cache_.budget().set_shed([this] { ShedResults(); });
   cache_.budget().set_spare(std::bind_front(&Driver::EndAttemptsToSpare, this));
   if (transport == nullptr) return;
+  cache_.KeepMemoryFor(std::chrono::minutes(1));
   transport->Listen(Channel::kSchedule, [this](NodeId from, const Bytes& bytes) {
     const auto site = FindSite(RunOnWire(bytes));
     const Account::Scope scope(site ? &site->cache->account() : nullptr);

@@ -1,11 +1,14 @@
 #include "data/store/arena.h"
 
+#include <sys/file.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/allocated_bytes.h"
+#include "base/wakeup.h"
 
 namespace tine {
 namespace {
@@ -17,6 +20,9 @@ constexpr std::int64_t kEnoughSpareFrames = 8 * kFramesPerSlab;
 constexpr std::int64_t kMostSpareFrames = 4 * kEnoughSpareFrames;
 constexpr std::int64_t kFramesOfLargeRun = (16 << 20) / kFrameBytes;
 constexpr std::uint64_t kMostHarmlessStrayBytes = 4 * kSlabBytes;  // The rest of a few huge pages.
+constexpr std::size_t kSlabsEmptiedAtOnce = 32;
+// A process that is being started has all of the node's descriptors until it has loaded its program.
+constexpr int kTriesToShare = 8;
 
 std::size_t ThreadNumber() {
   static std::atomic<std::size_t> count;
@@ -36,7 +42,7 @@ Result<std::shared_ptr<Arena>> Arena::Create(MemoryBudget& budget) {
   const std::uint64_t capacity_bytes = budget.limit_bytes() / kSlabBytes * kSlabBytes + kSlackBytes;
   const Fd file = TRY(Fd::InMemory("tine-arena", capacity_bytes));
   auto arena = std::make_shared<Arena>(budget);
-  arena->read_only_file_ = TRY(file.ReopenReadOnly());
+  TRY(arena->Share(file));
   arena->mapping_ = TRY(Mapping::Aligned(file, capacity_bytes, kSlabBytes));
   return arena;
 }
@@ -53,6 +59,78 @@ Arena::~Arena() {
 
 void Arena::Close() {
   if (!closed_.exchange(true)) budget_.BeginLeaving();
+}
+
+Result<> Arena::Share(const Fd& file) {
+  read_only_file_ = TRY(file.ReopenReadOnly());
+  if (flock(read_only_file_.get(), LOCK_EX | LOCK_NB) != 0) return FailWithErrno("cannot lock a run's memory");
+  return {};
+}
+
+bool Arena::Clear(std::uint64_t most_kept_bytes, const std::stop_token& stop) {
+  for (int tries = 1; !Share(read_only_file_); ++tries) {
+    if (tries == kTriesToShare || !Sleep(std::chrono::milliseconds(1 << tries), stop)) return false;
+  }
+  const std::scoped_lock lock(giving_back_mutex_, mutex_);
+  kept_bytes_ = 0;
+  const std::map<SlabIndex, Time> clean = std::exchange(kept_slabs_, {});
+  budget_.EndWarm(warm_frames_ * kFrameBytes);
+  std::vector<SlabIndex> spared;
+  for (SlabIndex index = 0; index < slabs_.size(); ++index) {
+    if (slabs_[index].cold == 0 && (spared.size() + 1) * kSlabBytes <= most_kept_bytes) spared.push_back(index);
+    Set(index, {.cold = slabs_[index].cold});
+  }
+  if (!EmptyAllBut(spared)) return false;
+  for (const SlabIndex index : spared) {
+    if (stop.stop_requested() || budget_.Excess(0) > 0) return false;
+    const auto kept = clean.find(index);
+    if (kept == clean.end()) std::memset(At(index * kSlabBytes).data(), 0, kSlabBytes);
+    kept_slabs_.emplace(index, kept == clean.end() ? std::chrono::steady_clock::now() : kept->second);
+  }
+  lanes_ = {};
+  strays_.reset();
+  fresh_bytes_ = 0;
+  kept_bytes_ = kept_slabs_.size() * kSlabBytes;
+  if (closed_.exchange(false)) budget_.EndLeaving();
+  return true;
+}
+
+bool Arena::EmptyAllBut(std::span<const SlabIndex> spared) {
+  for (std::size_t first = 0, end = 0; first * kSlabBytes < mapping_.bytes().size(); first = end) {
+    if (!spared.empty() && spared.front() == first) {
+      spared = spared.subspan(1);
+      end = first + 1;
+      continue;
+    }
+    end = first < slabs_.size() ? first + kSlabsEmptiedAtOnce : SIZE_MAX;
+    end = std::min(end, spared.empty() ? mapping_.bytes().size() / kSlabBytes : spared.front());
+    if (madvise(At(first * kSlabBytes).data(), (end - first) * kSlabBytes, MADV_REMOVE) != 0) return false;
+    for (SlabIndex index = first; index < std::min(end, slabs_.size()); ++index) {
+      resident_frames_ -= std::popcount(~slabs_[index].cold);
+      budget_.AddFrames(-BytesOf(~slabs_[index].cold));
+      Set(index, {});
+    }
+  }
+  return true;
+}
+
+bool Arena::GiveBackKept(Time cleared_before) {
+  const std::lock_guard giving_back(giving_back_mutex_);
+  std::unique_lock lock(mutex_);
+  // The lowest are taken first, so the highest are the oldest.
+  if (kept_slabs_.empty() || kept_slabs_.rbegin()->second >= cleared_before) return false;
+  Empty(lock, EndKeeping(std::prev(kept_slabs_.end())), kAllFrames);
+  return true;
+}
+
+void Arena::WarmKeptSlab() {
+  if (kept_slabs_.empty() || !budget_.KeepWarm(kSlabBytes)) return;
+  Set(EndKeeping(kept_slabs_.begin()), {.warm = kAllFrames, .cold = 0});
+}
+
+Arena::SlabIndex Arena::EndKeeping(std::map<SlabIndex, Time>::iterator kept) {
+  kept_bytes_ -= kSlabBytes;
+  return kept_slabs_.extract(kept).key();
 }
 
 bool Arena::Lane::StartsSlab(std::uint32_t position) {
@@ -72,6 +150,7 @@ Result<std::uint64_t> Arena::Take(Position position) {
     return slab.warm != 0 || slab.cold == kAllFrames || (slab.cold != 0 && warm_slabs_.empty());
   };
   if (!lane.slab || !is_usable(slabs_[*lane.slab])) {
+    if (warm_slabs_.empty()) WarmKeptSlab();
     ChangeSlab(lane, warm_slabs_.empty() ? TRY(FindColdSlab(/*wholly=*/false)) : warm_slabs_.begin()->second);
   }
   const SlabIndex index = *lane.slab;
@@ -102,6 +181,7 @@ Result<std::uint64_t> Arena::Take(Position position) {
 
 Result<std::uint64_t> Arena::TakeSlab() {
   std::unique_lock lock(mutex_);
+  if (!FindWhollyWarmSlab()) WarmKeptSlab();
   const std::optional<SlabIndex> warm = FindWhollyWarmSlab();
   const SlabIndex index = warm ? *warm : TRY(FindColdSlab(/*wholly=*/true));
   Set(index, {.cold = 0});
@@ -177,7 +257,7 @@ std::optional<Arena::SlabIndex> Arena::FindWhollyWarmSlab() const {
 }
 
 std::uint32_t Arena::TakeSparesAfter(SlabIndex index) {
-  const std::int64_t most = std::min(resident_frames_ / 4, kEnoughSpareFrames - 1) / kFramesPerSlab;
+  const std::int64_t most = std::min(resident_frames_.load() / 4, kEnoughSpareFrames - 1) / kFramesPerSlab;
   SlabIndex next = index + 1;
   for (; next <= index + most && next < mapping_.bytes().size() / kSlabBytes; ++next) {
     if ((next < slabs_.size() && !cold_slabs_.contains(next)) || !budget_.KeepWarm(kSlabBytes)) break;
@@ -196,6 +276,7 @@ void Arena::ChangeSlab(Lane& lane, SlabIndex next) {
 // Unless that would take fresh memory while much is spare.
 void Arena::ChangeToWholeSlab(Lane& lane) {
   if (lane.slab && slabs_[*lane.slab].warm == kAllFrames) return;
+  if (!FindWhollyWarmSlab() && !HasSpare()) WarmKeptSlab();
   if (const std::optional<SlabIndex> warm = FindWhollyWarmSlab()) return ChangeSlab(lane, *warm);
   if (HasSpare()) return;
   if (const Result<SlabIndex> cold = FindColdSlab(/*wholly=*/true)) ChangeSlab(lane, *cold);

@@ -2,32 +2,31 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
+#include <stop_token>
 #include <vector>
 
 #include "base/fd.h"
 #include "base/memory/budget.h"
+#include "data/store/frame_sizes.h"
 #include "data/store/huge_pages.h"
 
 namespace tine {
 
-inline constexpr std::size_t kFrameBytes = 64 << 10;
-inline constexpr std::uint32_t kFramesPerSlab = 32;
-inline constexpr std::size_t kSlabBytes = kFramesPerSlab * kFrameBytes;
-
-// Which block of the address space a frame is likely to be mapped at, if that is known.
-using Position = std::optional<std::uint32_t>;
-
 // A file in memory, cut into slabs of frames that sandboxes can map. Only frames in use take memory, and a bounded
-// number of *warm* ones that are about to be. Thread-safe.
+// number of *warm* ones that are about to be, and the slabs of zeros that are *kept* from an earlier run. Thread-safe.
 //
 // A thread that takes many frames gets each slab as one huge page, if the host has one. That is several times cheaper
 // to fill and to free, and spares the file's locks: see journal/huge-slabs.md.
 class Arena {
  public:
+  using Time = std::chrono::steady_clock::time_point;
+
   static Result<std::shared_ptr<Arena>> Create(MemoryBudget& budget);
   explicit Arena(MemoryBudget& budget) : budget_(budget) {}
   ~Arena();
@@ -44,6 +43,14 @@ class Arena {
   void Close();
   MutableByteView At(std::uint64_t offset) const { return mapping_.bytes().subspan(offset, kFrameBytes); }
 
+  // Once no frame is in use: makes it all zeros, and as good as new but that it keeps up to so much memory. False if
+  // that fails, or if another process still has the file open or mapped. It must then never be used again.
+  bool Clear(std::uint64_t most_kept_bytes, const std::stop_token& stop);
+  // Gives one kept slab back to the host. False if it has none that is that old.
+  bool GiveBackKept(Time cleared_before = Time::max());
+  std::uint64_t kept_bytes() const { return kept_bytes_; }
+  std::uint64_t resident_bytes() const { return resident_frames_ * kFrameBytes; }
+
   // Reading a hole in the file fills it, and a hostile program can map any part. This charges what such pages take to
   // the account that the thread works for, and returns whether there are any to speak of.
   bool ChargeForStrays();
@@ -57,7 +64,7 @@ class Arena {
   using Frames = std::uint32_t;  // A bit for each of a slab's.
   using SlabIndex = std::uint32_t;
 
-  // Frames that are neither warm nor cold are in use, or on their way to or from the kernel.
+  // Frames that are neither warm nor cold are in use, kept, or on their way to or from the kernel.
   struct Slab {
     Frames warm = 0;
     Frames cold = ~Frames{0};
@@ -75,7 +82,15 @@ class Arena {
     bool StartsSlab(std::uint32_t position);
   };
 
+  // Locks the file through `read_only_file_`. Sandboxes share that descriptor, so the lock lasts until the last of them
+  // has closed and unmapped it. The same from a new descriptor therefore proves that they all have.
+  Result<> Share(const Fd& file);
+  // Makes all slabs but these cold, and any stray pages holes.
+  bool EmptyAllBut(std::span<const SlabIndex> spared);
+
   // These need the mutex.
+  void WarmKeptSlab();
+  SlabIndex EndKeeping(std::map<SlabIndex, Time>::iterator kept);
   void Set(SlabIndex index, const Slab& slab);
   Result<SlabIndex> FindColdSlab(bool wholly);
   std::optional<SlabIndex> FindWhollyWarmSlab() const;
@@ -98,12 +113,15 @@ class Arena {
   std::atomic<std::uint64_t> fresh_bytes_ = 0;
   HugePages huge_pages_;
 
+  std::mutex giving_back_mutex_;  // Before the next. It keeps Clear from meeting a slab that is half gone.
   std::mutex mutex_;
   std::vector<Slab> slabs_;
   std::set<std::pair<int, SlabIndex>> warm_slabs_;  // Those with any, by minus how many.
   std::set<SlabIndex> cold_slabs_;                  // Those with nothing else.
+  std::map<SlabIndex, Time> kept_slabs_;            // With when each was cleared.
+  std::atomic<std::uint64_t> kept_bytes_ = 0;
   std::array<Lane, 64> lanes_;
-  std::int64_t resident_frames_ = 0;
+  std::atomic<std::int64_t> resident_frames_ = 0;
   std::int64_t warm_frames_ = 0;
   std::optional<ledger::Charge> strays_;
   std::atomic<std::int64_t> spare_frames_ = 0;  // Of `warm_slabs_`.

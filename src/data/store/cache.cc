@@ -6,6 +6,7 @@
 #include <deque>
 #include <unordered_map>
 
+#include "data/store/arena_pool.h"
 #include "data/store/eviction_order.h"
 #include "data/store/spool.h"
 
@@ -100,6 +101,7 @@ struct Cache::State {
 
   MemoryBudget budget;
   cache::EvictionOrder order{budget};
+  ArenaPool arenas{budget, order.spares()};
   std::filesystem::path spill_folder;
 };
 
@@ -296,9 +298,11 @@ Cache::Cache(std::uint64_t budget_bytes, std::filesystem::path spill_folder)
 
 Cache::~Cache() { state_->budget.Stop(); }
 
+void Cache::KeepMemoryFor(std::chrono::milliseconds time) { state_->arenas.set_keeping_time(time); }
+
 Result<std::unique_ptr<RunCache>> Cache::OpenRun(RunId run) {
   auto shelf = std::make_shared<cache::Shelf>();
-  shelf->arena = TRY(Arena::Create(state_->budget));
+  shelf->arena = TRY(state_->arenas.Open());
   shelf->spill = TRY(SpillFile::Create(state_->spill_folder));
   return std::unique_ptr<RunCache>(
       new RunCache(std::make_unique<RunCache::State>(state_->order, std::move(shelf), run)));
@@ -465,5 +469,7 @@ bool RunCache::ChargeForStrays() { return state_->shelf->arena->ChargeForStrays(
 const Fd& RunCache::arena() const { return state_->shelf->arena->read_only_file(); }
 
 Account& RunCache::account() const { return state_->account; }
+
+Spares& RunCache::spares() const { return state_->order.spares(); }
 
 }  // namespace tine

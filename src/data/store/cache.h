@@ -2,6 +2,8 @@
 // Nothing here is durable. All of it is thread-safe.
 #pragma once
 
+#include <array>
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -9,12 +11,13 @@
 
 #include "base/fd.h"
 #include "base/memory/budget.h"
-#include "data/store/arena.h"
 #include "data/store/blob.h"
+#include "data/store/frame_sizes.h"
 
 namespace tine {
 
 class RunCache;
+class Spares;
 class Spool;
 
 // One for each node. Must outlive its RunCaches.
@@ -23,6 +26,9 @@ class Cache {
   // The budget is for all of this process and its sandboxes.
   Cache(std::uint64_t budget_bytes, std::filesystem::path spill_folder);
   ~Cache();
+
+  // See ArenaPool::set_keeping_time. It is for a process that will have more runs.
+  void KeepMemoryFor(std::chrono::milliseconds time);
 
   Result<std::unique_ptr<RunCache>> OpenRun(RunId run = {});
   MemoryBudget& budget() const;
@@ -120,6 +126,8 @@ class RunCache : public BlobSink {
   std::uint64_t fresh_bytes() const;
   // For all else that the node keeps for the run.
   Account& account() const;
+  // The node's.
+  Spares& spares() const;
 
  private:
   friend Cache;

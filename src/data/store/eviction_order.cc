@@ -75,7 +75,7 @@ bool EvictionOrder::WasDropped(const Hash& hash) const {
 }
 
 Result<> EvictionOrder::Trim(std::uint64_t wanted_bytes) {
-  while (budget_.Excess(wanted_bytes) > 0 && (TRY(EvictOne()) || budget_.AwaitLeaving())) {
+  while (budget_.Excess(wanted_bytes) > 0 && (spares_.GiveBack() || TRY(EvictOne()) || budget_.AwaitLeaving())) {
   }
   return {};
 }

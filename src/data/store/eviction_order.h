@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "data/store/body.h"
 #include "data/store/node_pool.h"
+#include "data/store/spares.h"
 #include "data/store/spill_file.h"
 
 namespace tine::cache {
@@ -70,6 +71,8 @@ class EvictionOrder {
  public:
   explicit EvictionOrder(MemoryBudget& budget) : budget_(budget) {}
 
+  Spares& spares() { return spares_; }
+
   std::unique_lock<std::mutex> Lock(std::size_t shard) { return std::unique_lock(shards_[shard].mutex); }
   std::unique_lock<std::mutex> Lock(const Hash& hash) { return Lock(ShardOf(hash)); }
 
@@ -80,7 +83,8 @@ class EvictionOrder {
   void CountMaking(Entry& entry);
   bool WasDropped(const Hash& hash) const;
 
-  // Evicts until the budget has room for that much more, or nothing more can go. Then it waits for what is leaving.
+  // Gives back spares and then evicts, until the budget has room for that much more, or nothing more can go. Then
+  // it waits for what is leaving.
   Result<> Trim(std::uint64_t wanted_bytes = 0);
   std::int64_t resident_bytes() const { return bytes_[false] + bytes_[true]; }
 
@@ -107,6 +111,7 @@ class EvictionOrder {
   Result<bool> EvictOne();
 
   MemoryBudget& budget_;
+  Spares spares_;
   std::array<Shard, kShards> shards_;
   std::array<std::atomic<std::int64_t>, 2> bytes_{};  // By is_passing.
 };

@@ -18,7 +18,7 @@ tine_test(task
   LINKS tine_specimen)
 
 # Finding where children should run.
-target_sources(tine_task PRIVATE scout.cc)
+target_sources(tine_task PRIVATE kept_slabs.cc scout.cc)
 
 # Lists of tests.
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)

@@ -54,7 +54,7 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
       blobs_(blobs),
       map_(map),
       readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 2}),
-      writable_(sandbox, budget, window_bytes / 2),
+      writable_(sandbox, budget, blobs.cache().spares(), window_bytes / 2),
       private_(sandbox, budget, window_bytes / 2),
       prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {
   sandbox.set_audit([this](bool is_settled) { return Audit(is_settled); });
@@ -62,8 +62,8 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
 }
 
 Result<> Pager::Audit(bool is_settled) {
-  const std::uint64_t charged_bytes =
-      2 * kBlockBytes * writable_.share().size() + writable_.slabs().bytes() + private_.bytes();
+  const std::uint64_t charged_bytes = 2 * kBlockBytes * writable_.share().size() + writable_.slabs().bytes() +
+                                      writable_.slabs().kept_bytes() + private_.bytes();
   granted_bytes_ = is_settled ? charged_bytes : std::max(granted_bytes_, charged_bytes);
   // Of the many sandboxes of a tree, each runs only now and then.
   if (is_settled && sandbox_.cpu_time() - audited_cpu_time_ < kWorthAnAudit) return {};
@@ -99,6 +99,8 @@ Result<> Pager::ShrinkIfNeeded() {
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, const WriteSet* writes) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
+  writable_.slabs().EndKeeping();
+  writable_.slabs().ClearKept();
   peak_bytes_ = faulted_blocks_ = recipes_read_alone_ = 0;
   writes_ = writes;
   is_only_child_ = writes != nullptr && writes->siblings() == 1;
@@ -488,6 +490,7 @@ Result<> Pager::Finish(WriteSet* writes) {
   const auto is_dropped = [&](Range range) { return writes == nullptr || !writes->Wanted(range); };
   const bool are_many = writable_.entries().size() > kLongestUsualRun;
   RememberSlabs();
+  writable_.slabs().BeginKeeping();
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     // To load such a block again costs less than to find out what must be undone.
@@ -504,6 +507,7 @@ Result<> Pager::Finish(WriteSet* writes) {
     }
     if (std::ranges::binary_search(dropped_by_last_task_, block)) writable.MakeHot();
     const bool changed = writable.TakeChanges(changes_);
+    if (writable.is_in_slab()) writable_.slabs().OnMarksCleared(block);
     if (changed) run.Add(block);
     if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
     // The end of a long fill would hold on to a slot in the middle of those that the next fill wants side by side.

@@ -53,7 +53,7 @@ bool ScratchSlabs::HasRoomFor(BlockIndex group) {
     if (!file) return false;
     file_ = *std::move(file);
     free_offsets_.clear();
-    for (std::uint64_t at = part.begin; at < part.end; at += kSlabsPerExtent * kSlabBytes) free_offsets_.push_back(at);
+    for (std::uint64_t at = part.begin; at < part.end; at += kSlabsPerExtent * kSlabBytes) free_offsets_.insert(at);
   }
   return !free_offsets_.empty() || extents_.contains(group - PlaceOf(group));
 }
@@ -61,8 +61,7 @@ bool ScratchSlabs::HasRoomFor(BlockIndex group) {
 void ScratchSlabs::MapContents(BlockIndex group, Members members) {
   const BlockIndex first = group - PlaceOf(group);
   if (!extents_.contains(first)) {
-    extents_.emplace(first, Extent{.first = first, .offset = free_offsets_.back()});
-    free_offsets_.pop_back();
+    extents_.emplace(first, Extent{.first = first, .offset = free_offsets_.extract(free_offsets_.begin()).value()});
   }
   Map(extents_.at(first), PlaceOf(group) / kFramesPerSlab, members);
 }
@@ -93,9 +92,22 @@ void ScratchSlabs::Unmap(BlockIndex block) {
   for (std::uint32_t slab = 0; slab < kSlabsPerExtent; ++slab) {
     if (extent.is_made[slab]) Free(extent, slab);
   }
-  free_offsets_.push_back(extent.offset);
+  free_offsets_.insert(extent.offset);
   extents_.erase(found);
-  if (empty()) file_ = {};
+  if (empty() && kept_bytes() == 0) file_ = {};
+}
+
+void ScratchSlabs::BeginKeeping() {
+  kept_.GiveAllBack();
+  if (empty() && kept_bytes() == 0) file_ = {};
+  is_keeping_ = true;
+}
+
+void ScratchSlabs::OnMarksCleared(BlockIndex block) {
+  const std::uint32_t frame = kFirstFrameOfMarks + PlaceOf(block);
+  Extent& extent = extents_.at(block - PlaceOf(block));
+  const std::uint32_t slab = frame / kFramesPerSlab;
+  extent.used[slab] &= ~(extent.mapped[slab] & Members{1} << frame % kFramesPerSlab);
 }
 
 MutableByteView ScratchSlabs::BytesAt(const Extent& extent, std::uint32_t frame, std::uint64_t size_bytes) const {
@@ -141,21 +153,26 @@ void ScratchSlabs::Make(Extent& extent, std::uint32_t slab) {
   const std::uint32_t last = slab < kGroupsPerExtent ? kGroupsPerExtent : kSlabsPerExtent;
   std::uint32_t end = slab;
   do {
-    extent.is_made.set(end++);
+    extent.is_made.set(end);
+    const std::optional<Members> stale = kept_.Take(extent.offset + end * kSlabBytes);
     Recharge(bytes_ + kSlabBytes);
-  } while (end < last && !extent.is_made[end] && bytes_ < most_bytes && budget_.MayLendMore());
+    extent.used[end] = stale.value_or(0);
+    if (stale) break;
+  } while (++end < last && !extent.is_made[end] && bytes_ < most_bytes && budget_.MayLendMore());
+  if (end == slab) return;
   huge_pages_.TryFill(BytesAt(extent, slab * kFramesPerSlab, (end - slab) * kSlabBytes));
 }
 
 void ScratchSlabs::Free(Extent& extent, std::uint32_t slab) {
   extent.is_made.reset(slab);
   std::ignore = sandbox_.Flush();  // A mapping that is still queued would fill it again. An error will come again.
-  if (madvise(BytesAt(extent, slab * kFramesPerSlab, kSlabBytes).data(), kSlabBytes, MADV_REMOVE) == 0) {
-    extent.used[slab] = 0;
-  } else {
-    std::ranges::fill(BytesAt(extent, slab * kFramesPerSlab, kSlabBytes), 0);  // The next audit charges for it.
+  const MutableByteView bytes = BytesAt(extent, slab * kFramesPerSlab, kSlabBytes);
+  if (!is_keeping_ && madvise(bytes.data(), kSlabBytes, MADV_REMOVE) != 0) {
+    std::ranges::fill(bytes, 0);  // The next audit charges for it.
   }
   Recharge(bytes_ - kSlabBytes);
+  const Members stale = std::exchange(extent.used[slab], 0);
+  if (is_keeping_) kept_.Add(extent.offset + slab * kSlabBytes, stale);
 }
 
 void ScratchSlabs::Recharge(std::uint64_t size_bytes) {

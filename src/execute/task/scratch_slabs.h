@@ -3,11 +3,14 @@
 #include <array>
 #include <bitset>
 #include <map>
-#include <vector>
+#include <set>
 
-#include "data/store/arena.h"
+#include "base/memory/budget.h"
+#include "data/store/frame_sizes.h"
+#include "data/store/huge_pages.h"
 #include "data/workspace/range.h"
 #include "execute/sandbox/sandbox.h"
+#include "execute/task/kept_slabs.h"
 
 namespace tine {
 
@@ -21,12 +24,14 @@ class ScratchSlabs {
   // For Sandbox::Start.
   static std::uint64_t FileBytes(const MemoryBudget& budget);
 
-  ScratchSlabs(Sandbox& sandbox, MemoryBudget& budget) : sandbox_(sandbox), budget_(budget) {}
+  ScratchSlabs(Sandbox& sandbox, MemoryBudget& budget, Spares& spares)
+      : sandbox_(sandbox), budget_(budget), kept_(sandbox.scratch_file(), budget, spares) {}
   ScratchSlabs(const ScratchSlabs&) = delete;
   ~ScratchSlabs() { Recharge(0); }
 
   bool empty() const { return extents_.empty(); }
   std::uint64_t bytes() const { return bytes_; }
+  std::uint64_t kept_bytes() const { return kept_.bytes(); }
   std::uint32_t mappings() const { return mappings_; }
   // Those of the group that begins there.
   Members MembersOf(BlockIndex group) const;
@@ -42,6 +47,15 @@ class ScratchSlabs {
   Block& MarksOf(BlockIndex block) const;
   // Both. A slab's memory goes with the last of its blocks.
   void Unmap(BlockIndex block);
+
+  // Between these two, that memory is kept for the next task instead. What the last one left and this one has not used
+  // goes now.
+  void BeginKeeping();
+  void EndKeeping() { is_keeping_ = false; }
+  // Spares clearing the marks of a block that is about to be unmapped.
+  void OnMarksCleared(BlockIndex block);
+  // Before that task's first instruction.
+  void ClearKept() { kept_.Clear(file_.bytes()); }
 
  private:
   static constexpr std::uint32_t kGroupsPerExtent = 32;
@@ -74,13 +88,15 @@ class ScratchSlabs {
   Sandbox& sandbox_;
   MemoryBudget& budget_;
   HugePages huge_pages_;
-  Mapping file_;                             // Only while it is needed, since it takes many addresses.
-  std::vector<std::uint64_t> free_offsets_;  // For extents.
-  std::map<BlockIndex, Extent> extents_;     // By first block. None is empty.
+  Mapping file_;                          // Only while it is needed, since it takes many addresses.
+  std::set<std::uint64_t> free_offsets_;  // For extents. Siblings take them in the same order.
+  std::map<BlockIndex, Extent> extents_;  // By first block. None is empty.
   std::uint64_t bytes_ = 0;
   std::uint64_t mapped_slabs_ = 0;
   std::uint32_t mappings_ = 0;
   ledger::Charge charge_{ledger::Tag::kNobody};
+  KeptSlabs kept_;
+  bool is_keeping_ = false;
 };
 
 }  // namespace tine

@@ -180,10 +180,10 @@ Block& WritableBlock::MutableBaseline() {
 
 std::uint64_t WritableBlocks::ScratchBytes(const MemoryBudget& budget) { return 2 * kBlockBytes * MostSlots(budget); }
 
-WritableBlocks::WritableBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64_t own_bytes)
+WritableBlocks::WritableBlocks(Sandbox& sandbox, MemoryBudget& budget, Spares& spares, std::uint64_t own_bytes)
     : sandbox_(sandbox),
       share_(budget, kSlotBytes, {kFewestSlots, MostSlots(budget)}, own_bytes),
-      slabs_(sandbox, budget) {}
+      slabs_(sandbox, budget, spares) {}
 
 WritableBlock* WritableBlocks::Find(BlockIndex block) {
   const auto found = entries_.find(block);

@@ -127,7 +127,7 @@ class WritableBlocks {
   // For as many blocks as the budget and the host's limit on mappings could allow.
   static std::uint64_t ScratchBytes(const MemoryBudget& budget);
 
-  WritableBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64_t own_bytes);
+  WritableBlocks(Sandbox& sandbox, MemoryBudget& budget, Spares& spares, std::uint64_t own_bytes);
 
   std::map<BlockIndex, WritableBlock>& entries() { return entries_; }
   WritableBlock* Find(BlockIndex block);
