@@ -7,7 +7,7 @@ tine_library(task
   LINKS tine_sandbox tine_tool tine_workspace)
 target_sources(tine_task PRIVATE attempt_outbox.cc clock_lease.cc outbox.cc rollback.cc tool_calls.cc)
 target_sources(tine_task PRIVATE file_calls.cc fork_calls.cc heartbeat.cc inline_forks.cc inline_results.cc inline_window.cc undo_log.cc)
-target_sources(tine_task PRIVATE block_scan.cc pager_slabs.cc scratch_slabs.cc)
+target_sources(tine_task PRIVATE block_scan.cc kept_slabs.cc pager_slabs.cc scratch_slabs.cc)
 target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint.cc checkpoint_codec.cc pager_checkpoint.cc)
 target_sources(tine_task PRIVATE checkpoint_series.cc checkpoint_thinning.cc series_keeper.cc task_position.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
@@ -18,7 +18,7 @@ tine_test(task
   LINKS tine_specimen)
 
 # Finding where children should run.
-target_sources(tine_task PRIVATE kept_slabs.cc scout.cc)
+target_sources(tine_task PRIVATE scout.cc)
 
 # Lists of tests.
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
