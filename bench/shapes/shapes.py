@@ -44,6 +44,7 @@ SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
 STORMS = ("slices", "records", "copies")
 READBACKS = ("fields", "traces", "waves", "refine", "chiplets")
 HELD_OUT = ("diffs", "lanes", "logs")  # More of those, on which nothing is tuned.
+UNEVEN = ("library", "dumps", "mosaic")  # Nothing is tuned on these either.
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
 NESTED = ("sort", "loops", "rounds", "fibonacci", "queens")
@@ -61,6 +62,8 @@ def families(scale):
         "storms": [Case(name, "storms.cc", (name,)) for name in STORMS],
         "readbacks": [Case(name, "readbacks.cc", (name, scale)) for name in READBACKS],
         "held-out": [Case(name, "readbacks.cc", (name, scale)) for name in HELD_OUT],
+        "uneven": [Case(name, "uneven.cc", (name, scale)) for name in UNEVEN],
+        "own": [Case(name, "own_state.cc", (name,)) for name in ("corners", "memories")],
         "reducers": [Case("progress", "progress.cc", ())],
         "tables": [Case(f"table-{mb}", "shapes.cc", ("lookup", mb / 6000), {"table_mb": mb}) for mb in TABLE_MB],
         "depths": [Case(f"depth-{depth}", "lopsided.cc", (depth,), {"depth": depth}) for depth in DEPTHS],

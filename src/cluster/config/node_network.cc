@@ -19,7 +19,8 @@ namespace tine {
 namespace {
 
 // Encryption is what a bulk thread spends its time on, so a node with more slots has more to feed.
-unsigned BulkThreads(unsigned slots) { return std::clamp(slots / 2, 1U, 4U); }
+// One thread moves about 500 MB a second, in and out together. While it is the limit, tasks leave their cores idle.
+unsigned BulkThreads(unsigned slots) { return std::clamp(slots / 2, 2U, 4U); }
 
 // A node whose data folder is emptied or goes back starts from this file. If that were from before the cluster grew,
 // the first nodes would have a quorum of etcd among themselves; and if from when runs were kept for less long, they

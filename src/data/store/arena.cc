@@ -5,10 +5,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "base/allocated_bytes.h"
 #include "base/wakeup.h"
+#include "data/store/streaming.h"
 
 namespace tine {
 namespace {
@@ -84,7 +84,7 @@ bool Arena::Clear(std::uint64_t most_kept_bytes, const std::stop_token& stop) {
   for (const SlabIndex index : spared) {
     if (stop.stop_requested() || budget_.Excess(0) > 0) return false;
     const auto kept = clean.find(index);
-    if (kept == clean.end()) std::memset(At(index * kSlabBytes).data(), 0, kSlabBytes);
+    if (kept == clean.end()) StreamZerosInto(mapping_.bytes().subspan(index * kSlabBytes, kSlabBytes));
     kept_slabs_.emplace(index, kept == clean.end() ? std::chrono::steady_clock::now() : kept->second);
   }
   lanes_ = {};

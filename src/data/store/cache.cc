@@ -1,7 +1,5 @@
 #include "data/store/cache.h"
 
-#include <immintrin.h>
-
 #include <algorithm>
 #include <deque>
 #include <unordered_map>
@@ -9,6 +7,7 @@
 #include "data/store/arena_pool.h"
 #include "data/store/eviction_order.h"
 #include "data/store/spool.h"
+#include "data/store/streaming.h"
 
 namespace tine {
 namespace {
@@ -24,17 +23,6 @@ constexpr std::size_t kRetiredBlobsSpared = 1024;
 
 Frame FrameOf(const std::shared_ptr<Body>& body, const Hash& key) {
   return {Blob(body->bytes(), std::make_shared<const Body::Pin>(body)), body->arena_offset(), key};
-}
-
-// A frame is not in the processor's cache. Ordinary stores would first read each line of it, and push out the slots of
-// the task that is filling them. This takes less than half as long: see journal/bulk-data.md.
-void StreamInto(Body& frame, ByteView bytes) {
-  std::uint8_t* const to = frame.bytes().data();
-  for (std::size_t at = 0; at < kFrameBytes; at += sizeof(__m256i)) {
-    _mm256_stream_si256(reinterpret_cast<__m256i*>(to + at),
-                        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&bytes[at])));
-  }
-  _mm_sfence();
 }
 
 // Hashes, oldest first. Thread-safe.
@@ -152,7 +140,7 @@ struct RunCache::State {
   Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made, Position position) {
     DropRetired(bytes.size());
     const std::shared_ptr<Body> fresh = TRY(Body::Create(bytes.size(), shelf->arena, position));
-    fresh->is_frame() ? StreamInto(*fresh, bytes) : void(std::ranges::copy(bytes, fresh->bytes().begin()));
+    fresh->is_frame() ? StreamInto(fresh->bytes(), bytes) : void(std::ranges::copy(bytes, fresh->bytes().begin()));
     std::shared_ptr<Body> body = Admit(hash, fresh, made);
     TRY(order.Trim());
     return body;

@@ -4,11 +4,17 @@
 #include <unistd.h>
 
 #include <bit>
-#include <cstring>
 
 #include "data/store/frame_sizes.h"
+#include "data/store/streaming.h"
 
 namespace tine {
+namespace {
+
+// Siblings differ in size, and in where their heaps lie within an extent.
+constexpr std::uint32_t kMostTasksWithoutUse = 4;
+
+}  // namespace
 
 // The sandbox outlives this, and would hold them uncounted.
 KeptSlabs::~KeptSlabs() {
@@ -19,7 +25,7 @@ KeptSlabs::~KeptSlabs() {
 void KeptSlabs::Add(std::uint64_t offset, std::uint32_t stale) {
   if (!holder_) holder_.emplace(spares_, [this] { return GiveBack(); });
   const std::lock_guard lock(mutex_);
-  slabs_.emplace(offset, stale);
+  slabs_.emplace(offset, Slab{stale});
   bytes_ += kSlabBytes;
   budget_.AddFrames(kSlabBytes);
 }
@@ -30,8 +36,9 @@ void KeptSlabs::Clear(MutableByteView file) {
     const auto slab = slabs_.lower_bound(offset);
     if (slab == slabs_.end()) return;
     offset = slab->first;
-    for (std::uint32_t& stale = slab->second; stale != 0; stale &= stale - 1) {
-      std::memset(&file[offset + std::countr_zero(stale) * kFrameBytes], 0, kFrameBytes);
+    if (++slab->second.tasks_begun > kMostTasksWithoutUse && GiveBack(slab)) continue;
+    for (std::uint32_t& stale = slab->second.stale; stale != 0; stale &= stale - 1) {
+      StreamZerosInto(file.subspan(offset + std::countr_zero(stale) * kFrameBytes, kFrameBytes));
     }
   }
 }
@@ -40,7 +47,7 @@ std::optional<std::uint32_t> KeptSlabs::Take(std::uint64_t offset) {
   const std::lock_guard lock(mutex_);
   const auto slab = slabs_.find(offset);
   if (slab == slabs_.end()) return std::nullopt;
-  const std::uint32_t stale = slab->second;
+  const std::uint32_t stale = slab->second.stale;
   Forget(slab);
   return stale;
 }
@@ -53,8 +60,10 @@ void KeptSlabs::GiveAllBack() {
 bool KeptSlabs::GiveBack() {
   if (bytes_ == 0) return false;
   const std::lock_guard lock(mutex_);
-  if (slabs_.empty()) return false;
-  const auto slab = slabs_.begin();
+  return !slabs_.empty() && GiveBack(slabs_.begin());
+}
+
+bool KeptSlabs::GiveBack(Slabs::iterator slab) {
   const auto offset = static_cast<off_t>(slab->first);
   if (TEMP_FAILURE_RETRY(fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, kSlabBytes)) != 0) {
     return false;

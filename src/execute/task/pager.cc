@@ -99,7 +99,6 @@ Result<> Pager::ShrinkIfNeeded() {
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, const WriteSet* writes) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
-  writable_.slabs().EndKeeping();
   writable_.slabs().ClearKept();
   peak_bytes_ = faulted_blocks_ = recipes_read_alone_ = 0;
   writes_ = writes;
@@ -460,6 +459,7 @@ void Pager::Park() {
   const bool is_one_of_too_many = depth_ > kMostUsualDepth && 2 * abi::kMaxDepth * bytes > budget_.limit_bytes();
   if (is_one_of_too_many || budget_.pressure() > (IsWindowLeast() ? kCrowded : kNone)) ClearWindow();
   readable_.Park();
+  writable_.slabs().GiveKeptBack();
 }
 
 void Pager::ClearWindow() {
@@ -490,7 +490,6 @@ Result<> Pager::Finish(WriteSet* writes) {
   const auto is_dropped = [&](Range range) { return writes == nullptr || !writes->Wanted(range); };
   const bool are_many = writable_.entries().size() > kLongestUsualRun;
   RememberSlabs();
-  writable_.slabs().BeginKeeping();
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     // To load such a block again costs less than to find out what must be undone.
@@ -507,9 +506,9 @@ Result<> Pager::Finish(WriteSet* writes) {
     }
     if (std::ranges::binary_search(dropped_by_last_task_, block)) writable.MakeHot();
     const bool changed = writable.TakeChanges(changes_);
-    if (writable.is_in_slab()) writable_.slabs().OnMarksCleared(block);
     if (changed) run.Add(block);
     if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
+    if (writable.is_in_slab()) ClearInSlab(block, writable, changed);
     // The end of a long fill would hold on to a slot in the middle of those that the next fill wants side by side.
     const bool ends_stream = streamed_blocks_ > 0 && writable.is_ahead_of_fill() && !writable.is_hot();
     if (ends_stream || writable.is_in_slab() ||

@@ -184,6 +184,8 @@ class Pager final : private Prefetcher::Window {
   Result<> MoveDenseCopiesToSlabs();
   // At the end of a task.
   void RememberSlabs();
+  // After TakeChanges, while its lines are still in the processor's cache.
+  void ClearInSlab(BlockIndex block, WritableBlock& writable, bool changed);
   // The root has no siblings to keep the other cores busy.
   Result<> SealSlabsInParallel();
   bool MustGiveSlabsBack() const;

@@ -175,6 +175,13 @@ void Pager::RememberSlabs() {
   if (sandbox_.cpu_time() - *since < usual_slabs_.size() * kTimeWorthASlab) usual_slabs_.clear();
 }
 
+void Pager::ClearInSlab(BlockIndex block, WritableBlock& writable, bool changed) {
+  writable_.slabs().OnMarksCleared(block);
+  if (&writable.baseline() != &ZeroBlock()) return;
+  if (changed) writable.Undo(changes_);
+  writable_.slabs().OnContentsCleared(block);
+}
+
 Result<> Pager::SealSlabsInParallel() {
   while (!writable_.slabs().empty()) {
     std::vector<std::pair<BlockIndex, WritableBlock*>> blocks;
@@ -198,6 +205,7 @@ Result<> Pager::SealSlabsInParallel() {
       if (writes[i]) evicted_.emplace(blocks[i].first, *std::move(writes[i]));
       writable_.Remove(blocks[i].first);
     }
+    writable_.slabs().GiveKeptBack();
   }
   return {};
 }

@@ -250,7 +250,9 @@ Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
   }
   if (readable_.Contains(block)) readable_.Forget(block);
   if (const auto evicted = evicted_.find(block); evicted != evicted_.end()) {
-    TRY(evicted->second.edit.ApplyTo(writable.contents(), blobs_));
+    const Edit& edit = evicted->second.edit;
+    const bool is_zeros_on_zeros = leaf && leaf->is_zero() && edit.bytes == Payload();  // As in a new vector.
+    if (!is_zeros_on_zeros) TRY(edit.ApplyTo(writable.contents(), blobs_));
     const Mask& stored = evicted->second.stored;
     if (!stored.empty()) stored.full() ? writable.MarkAll() : stored.Copy(MarkedBlock(), MarksToWrite(block));
     ForgetEvicted(block);

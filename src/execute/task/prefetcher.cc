@@ -86,8 +86,7 @@ Result<> Prefetcher::FollowOtherWays(BlockIndex block, std::uint32_t run) {
 
   if (is_miss && run == 0 && run_above == 0) around_.OnLoneMiss(block);
   if (!is_miss || !around_.IsInTable(block)) return {};
-  const BlockIndex group = block - std::to_underlying(block) % ReadAround::kGroupBlocks;
-  return Want({group, group + ReadAround::kGroupBlocks});
+  return Want(around_.OnMissInTable(block));
 }
 
 Result<> Prefetcher::Want(Blocks blocks) {

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "data/workspace/range.h"
+#include "execute/task/read_ahead.h"
 
 namespace tine {
 
@@ -22,6 +21,9 @@ class ReadAround {
   // The task must wait for `block`, and has neither of its neighbours.
   void OnLoneMiss(BlockIndex block);
   bool IsInTable(BlockIndex block) const;
+  // What to fetch for a miss in a table: its group or, once a quarter of its region's groups have been missed, all of
+  // that region. One group at a time would leave the links idle while the task waits.
+  ReadAhead::Blocks OnMissInTable(BlockIndex block);
   // The snapshot has changed.
   void Forget();
 
@@ -30,7 +32,7 @@ class ReadAround {
 
   const std::size_t most_regions_;
   std::uint32_t siblings_here_ = 1;
-  std::set<std::uint32_t> table_regions_;
+  std::map<std::uint32_t, std::uint32_t> table_regions_;  // With a bit for each group that has been asked for.
 
   // Of this task.
   std::map<std::uint32_t, std::uint32_t> missed_;  // For each region, a bit for each of its groups.

@@ -1,7 +1,5 @@
 #include "execute/task/scratch_slabs.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <bit>
 
@@ -94,17 +92,24 @@ void ScratchSlabs::Unmap(BlockIndex block) {
   }
   free_offsets_.insert(extent.offset);
   extents_.erase(found);
-  if (empty() && kept_bytes() == 0) file_ = {};
+  UnmapFileIfUnused();
 }
 
-void ScratchSlabs::BeginKeeping() {
+void ScratchSlabs::ClearKept() {
+  kept_.Clear(file_.bytes());
+  UnmapFileIfUnused();
+}
+
+void ScratchSlabs::GiveKeptBack() {
   kept_.GiveAllBack();
-  if (empty() && kept_bytes() == 0) file_ = {};
-  is_keeping_ = true;
+  UnmapFileIfUnused();
 }
 
-void ScratchSlabs::OnMarksCleared(BlockIndex block) {
-  const std::uint32_t frame = kFirstFrameOfMarks + PlaceOf(block);
+void ScratchSlabs::UnmapFileIfUnused() {
+  if (empty() && kept_bytes() == 0) file_ = {};
+}
+
+void ScratchSlabs::OnCleared(BlockIndex block, std::uint32_t frame) {
   Extent& extent = extents_.at(block - PlaceOf(block));
   const std::uint32_t slab = frame / kFramesPerSlab;
   extent.used[slab] &= ~(extent.mapped[slab] & Members{1} << frame % kFramesPerSlab);
@@ -166,13 +171,8 @@ void ScratchSlabs::Make(Extent& extent, std::uint32_t slab) {
 void ScratchSlabs::Free(Extent& extent, std::uint32_t slab) {
   extent.is_made.reset(slab);
   std::ignore = sandbox_.Flush();  // A mapping that is still queued would fill it again. An error will come again.
-  const MutableByteView bytes = BytesAt(extent, slab * kFramesPerSlab, kSlabBytes);
-  if (!is_keeping_ && madvise(bytes.data(), kSlabBytes, MADV_REMOVE) != 0) {
-    std::ranges::fill(bytes, 0);  // The next audit charges for it.
-  }
   Recharge(bytes_ - kSlabBytes);
-  const Members stale = std::exchange(extent.used[slab], 0);
-  if (is_keeping_) kept_.Add(extent.offset + slab * kSlabBytes, stale);
+  kept_.Add(extent.offset + slab * kSlabBytes, std::exchange(extent.used[slab], 0));
 }
 
 void ScratchSlabs::Recharge(std::uint64_t size_bytes) {

@@ -45,17 +45,15 @@ class ScratchSlabs {
   void MapMarks(BlockIndex group, Members members);
   Block& ContentsOf(BlockIndex block) const;
   Block& MarksOf(BlockIndex block) const;
-  // Both. A slab's memory goes with the last of its blocks.
+  // Both. With the last of its blocks, a slab's memory is no longer charged, and is only kept.
   void Unmap(BlockIndex block);
+  // Before that, these spare clearing them again.
+  void OnContentsCleared(BlockIndex block) { OnCleared(block, PlaceOf(block)); }
+  void OnMarksCleared(BlockIndex block) { OnCleared(block, kFirstFrameOfMarks + PlaceOf(block)); }
 
-  // Between these two, that memory is kept for the next task instead. What the last one left and this one has not used
-  // goes now.
-  void BeginKeeping();
-  void EndKeeping() { is_keeping_ = false; }
-  // Spares clearing the marks of a block that is about to be unmapped.
-  void OnMarksCleared(BlockIndex block);
-  // Before that task's first instruction.
-  void ClearKept() { kept_.Clear(file_.bytes()); }
+  // Before a task's first instruction. See KeptSlabs::Clear.
+  void ClearKept();
+  void GiveKeptBack();
 
  private:
   static constexpr std::uint32_t kGroupsPerExtent = 32;
@@ -79,6 +77,8 @@ class ScratchSlabs {
   static std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kBlocksPerExtent; }
   MutableByteView BytesAt(const Extent& extent, std::uint32_t frame, std::uint64_t size_bytes) const;
   void Map(Extent& extent, std::uint32_t slab, Members members);
+  void OnCleared(BlockIndex block, std::uint32_t frame);
+  void UnmapFileIfUnused();
   void Unmap(Extent& extent, std::uint32_t frame);
   // Gives memory to that slab, and perhaps to the next few.
   void Make(Extent& extent, std::uint32_t slab);
@@ -96,7 +96,6 @@ class ScratchSlabs {
   std::uint32_t mappings_ = 0;
   ledger::Charge charge_{ledger::Tag::kNobody};
   KeptSlabs kept_;
-  bool is_keeping_ = false;
 };
 
 }  // namespace tine
