@@ -106,7 +106,8 @@ Result<> Reduction::ForEachChange(const std::function<Result<>(BlockIndex, Mask,
   Block values;
   for (const auto& [block, total] : totals_) {
     TRY(start_(block, values));
-    Mask changed(Bitmap::OfDifferences(values.data(), total->data()) &= places.In(block));
+    const Bitmap place = places.In(block);
+    Mask changed(Bitmap::OfDifferences(values.data(), total->data(), place.pages()) &= place);
     if (changed.empty()) continue;
     // An edit may carry the whole block, and the rest of `total` is as it was whenever its first contribution came.
     changed.Copy(*total, values);
