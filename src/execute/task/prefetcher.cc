@@ -84,10 +84,7 @@ Result<> Prefetcher::FollowOtherWays(BlockIndex block, std::uint32_t run) {
     for (const Blocks island : TRY(islands_.OnFault(block, is_miss, *this))) TRY(Want(island));
   }
 
-  if (is_miss && run == 0 && run_above == 0) {
-    around_.OnLoneMiss(block);
-    TRY(Want(up_.OnLoneMiss(block)));
-  }
+  if (is_miss && run == 0 && run_above == 0) around_.OnLoneMiss(block);
   if (!is_miss || !around_.IsInTable(block)) return {};
   return Want(around_.OnMissInTable(block));
 }
