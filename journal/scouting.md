@@ -49,6 +49,15 @@ times were two to four times their bound there, so ratios to the bound say littl
 
 The last four were measured before the changes to thefts and tidying. They and `slices` have nothing to gain, and their differences are noise. `fault_grade` did not end within 120 s on that host, before or after.
 
+Later, on a quiet host, d6533750 and 7ea4fee1 took turns on 8 nodes, three runs each. The second has scouting, [inline forks](inline-forks.md) and the [reducer's fix](reducers.md) together.
+
+| | Seconds, d6533750 | 7ea4fee1 | Over its bound | Core-seconds, d6533750 | 7ea4fee1 |
+|---|---|---|---|---|---|
+| `fibonacci` | 2.27 to 2.37 | 1.17 to 1.37 | 16 to 20 | | |
+| `bisect` | 10.9 to 11.9 | 3.3 to 3.5 | 2.7 to 3.1 | 62 | 23.5 |
+| `fields` | 11.2 to 11.5 | 8.2 to 8.9 | 2.7 to 3.0 | 142 | 68 |
+| `progress` | 6.0 to 8.1 | 2.6 to 3.0 | 6.3 to 7.0 | | |
+
 ## Each change by itself, and wrong guesses
 
 - **"A child's own slices of the heap rise with its index."** Not after a round whose children kept memory: slices are then cut from holes, by size. Sorting `waves` by them cost 2,000 scouts and still moved 1,070 MB.
@@ -65,4 +74,4 @@ The last four were measured before the changes to thefts and tidying. They and `
 - A node that is alone sorts only children of 500 KB or more, by what they make or their forerunners made. So it does not sort the writers of `fields`, and took 36 core-seconds at half size either way.
 - A worker runs the children of one lease in the order of their indexes.
 - `fields` misses its targets of 45 core-seconds and 0.7 GB. By `perf`, the program is 39% of it, scanning for writes 12%, merging sections 7% and etcd 7%. What the 950 MB consist of was not found out.
-- `copies` and `slices` miss theirs of 3 and 4. They take 1.4 and 2 GB of fresh memory, which no run leaves for the next.
+- `copies` and `slices` miss theirs of 3 and 4. They take 1.4 and 2 GB of fresh memory, which a run [now leaves for the next](kept-memory.md).
