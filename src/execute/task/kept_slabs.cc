@@ -53,8 +53,8 @@ std::optional<std::uint32_t> KeptSlabs::Take(std::uint64_t offset) {
 }
 
 void KeptSlabs::GiveAllBack() {
-  holder_.reset();
   while (GiveBack()) continue;
+  holder_.reset();  // Only now, since others count on getting what is left.
 }
 
 bool KeptSlabs::GiveBack() {

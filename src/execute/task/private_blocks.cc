@@ -360,6 +360,7 @@ void PrivateBlocks::Zero(Range range) {
 
 void PrivateBlocks::Remove(Range range) {
   if (empty()) return;
+  const std::uint64_t bytes_before = bytes();
   RemoveSpans(range);
   auto at = groups_.lower_bound(GroupOf(range.first_block()));
   while (at != groups_.end() && at->first < range.end_block()) {
@@ -383,6 +384,8 @@ void PrivateBlocks::Remove(Range range) {
     if (group.mapped != mapped_before) AddMappings(group, 2);  // The hole may have split two.
     ++at;
   }
+  // Others may take the memory as soon as it is no longer charged. An error will come again.
+  if (bytes() < bytes_before) std::ignore = sandbox_.Flush();
   Recharge();
 }
 
