@@ -1,6 +1,7 @@
 #include "base/process.h"
 #include "cluster/etcd/installed_etcd.h"
 #include "tools/doctor/checks.h"
+#include "tools/doctor/gdb.h"
 #include "tools/doctor/probe_run.h"
 
 namespace tine::doctor {
@@ -12,7 +13,7 @@ Finding CheckCompiler() {
   const Result<> compiled = CompileProbe();
   if (compiled) return {"compiler", kOk, "`tine c++` built a program with clang and lld"};
   return {"compiler", kWarning, "programs cannot be built here: " + compiled.error().message,
-          "apt install clang-19 lld-19 libstdc++-12-dev"};
+          "on Debian 12, apt install clang-19 lld-19 libstdc++-12-dev; elsewhere, use the whole of Tine's bundle"};
 }
 
 Finding CheckTool(const std::string& name, const std::string& package, Finding::Verdict if_missing,
@@ -30,7 +31,7 @@ Finding CheckEtcd(Finding::Verdict if_unfit) {
 }  // namespace
 
 Findings CheckTools(const Needs& needs) {
-  const Finding gdb = CheckTool("gdb", "gdb", kWarning, "`tine debug`");
+  const Finding gdb = CheckGdb();
   if (needs.uses_site_etcd) return {CheckCompiler(), gdb};
   const Finding::Verdict without_etcd = needs.in_cluster ? kFailed : kWarning;
   return {CheckCompiler(), CheckEtcd(without_etcd),
