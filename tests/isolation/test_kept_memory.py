@@ -19,7 +19,8 @@ FILLS = """
 int main(int argc, char** argv) {
   std::vector<char> data(size_t(atoi(argv[2])) << 20);
   tine::parallel_for(data.size() >> 20, [&](size_t mib) {
-    for (size_t at = mib << 20; at < (mib + 1) << 20; at += 1024) sprintf(&data[at], "secret of %s %zu", argv[1], at), memset(&data[at + 64], 1, 960);
+    for (size_t at = mib << 20; at < (mib + 1) << 20; at += 1024)
+      sprintf(&data[at], "secret of %s %zu", argv[1], at), memset(&data[at + 64], 1, 960);
   });
   tine::fork([] { puts("filled"); }).join();
   for (volatile bool hold = argc > 3; hold;) continue;

@@ -74,7 +74,7 @@ void WriteColumn(Words table, std::size_t child, Word random) {
   }
 }
 
-void Fork(bool keeps, auto child) {
+void Fork([[maybe_unused]] bool keeps, auto child) {
 #ifdef __TINE__
   tine::parallel_for(kChildren, child, {.keep = keeps ? tine::everything() : tine::only()});
 #else

@@ -14,7 +14,7 @@ target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task
   SOURCES children_test.cc draft_file_test.cc file_tables_test.cc island_scan_test.cc open_pages_test.cc read_ahead_test.cc
           merged_blocks_test.cc read_around_test.cc readable_blocks_test.cc patch_checks_test.cc superseded_test.cc
-          pager_test.cc private_blocks_test.cc simulator_error_test.cc
+          kept_slabs_test.cc pager_test.cc private_blocks_test.cc simulator_error_test.cc
   LINKS tine_specimen)
 
 # Finding where children should run.

@@ -163,7 +163,8 @@ void ScratchSlabs::Make(Extent& extent, std::uint32_t slab) {
     Recharge(bytes_ + kSlabBytes);
     extent.used[end] = stale.value_or(0);
     if (stale) break;
-  } while (++end < last && !extent.is_made[end] && bytes_ < most_bytes && budget_.MayLendMore());
+    ++end;
+  } while (end < last && !extent.is_made[end] && bytes_ < most_bytes && budget_.MayLendMore());
   if (end == slab) return;
   huge_pages_.TryFill(BytesAt(extent, slab * kFramesPerSlab, (end - slab) * kSlabBytes));
 }
