@@ -34,8 +34,20 @@ They were round trips in a row, and one thread.
 | Let tasks with over 2 MiB of data give up their slots at once, now that placement does not depend on it | No difference in `copies`, `records`, `fields` or `transpose`, in two turns |
 | Send frames without the copy into a message | By argument: a queue to a paused peer would then hold an ended run's whole arena |
 
+## Programs on which nothing was tuned
+
+`make bench-shapes ARGS="uneven --nodes 8"`, without and with all of this and kept memory, at the same time, twice. The load was about 90, so the seconds say nothing of the bound. The ratio of core-seconds to the threads' is the least that it could be on 8 cores in all.
+
+| | Core-seconds, before | After | Over the threads' | Seconds of waiting for data, before | After | MB sent |
+|---|---|---|---|---|---|---|
+| `library`: skewed reads of 800 MB | 46.5, 46.9 | 46.2, 43.9 | 2.6 to 2.7 | 39.8, 38.3 | 33.1, 27.2 | 5,660 |
+| `dumps`: a ragged storm, read back in pieces | 28.9, 28.7 | 27.8, 28.0 | 1.5 | | | 910 |
+| `mosaic`: written by rows, read by columns | 31.1, 30.0 | 28.6, 31.0 | 1.7 to 1.8 | 13.8, 18.2 | 12.5, 11.4 | 1,100 to 1,260 |
+
+Before the changes, at a load of 45, they took 2.3, 1.8 and 2.7 times the threads' work over 8 cores, once each.
+
 ## What is left
 
 - In `full_size`, a fifth of the waiting is for small blobs of the root's, which each reader asks the lead for as it comes to them.
 - A constant stride of more than a block is still not followed. `mosaic` has one.
-- `progress` is bound by its root, at 54 µs a join, of which no function has over a tenth.
+- `progress` is bound by its root, at 54 µs a join, of which no function has over a tenth. Comparing only the reducer's own pages should save a twentieth of that, and did not show through the noise.
