@@ -13,12 +13,12 @@
 #include "cluster/catalog/ownership.h"
 #include "cluster/catalog/pack_ledger.h"
 #include "cluster/catalog/run_entry.h"
+#include "cluster/catalog/test_messages.h"
 #include "cluster/catalog/transient_messages.h"
 #include "cluster/catalog/weight_table.h"
 #include "cluster/config/config.h"
 #include "cluster/etcd/survivor.h"
 #include "compute/schedule/ticket.h"
-#include "runs/run/test_logs.h"
 
 namespace tine {
 
@@ -393,17 +393,6 @@ struct ShowRun {
   TINE_ADDED_FIELDS(asker)
 };
 
-// The text of test 0.`number` of a running run's list, if it has ended. It too is in the lead's vault.
-struct ShowTest {
-  using Reply = std::optional<TestLogs>;
-  RunId run{};
-  std::uint32_t number = 0;
-  Asker asker;
-  TINE_FIELDS(run, number)
-  TINE_ADDED_FIELDS(asker)
-  bool Valid() const { return number < TaskId::kSecondTry; }
-};
-
 struct ObserveRun {
   using Reply = Activity;
   RunId run{};
@@ -459,7 +448,8 @@ using PeerRequest =
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
                  ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
                  MeasureRoom, SaveTombstone, SaveSettings, CheckCopies, SearchShard, KeepPacks, PlacePack, NotePack,
-                 FlushPacks, ShowTest, ListPossessed, NoteOwners, PrepareAbort, CollectDigests, DigestRun>;
+                 FlushPacks, ShowTest, ListPossessed, NoteOwners, PrepareAbort, CollectDigests, DigestRun, AskOfTest,
+                 LookAtTests>;
 
 // ---- From a client, to any node. Each is the administrator's alone, unless node/access.h lists it.
 

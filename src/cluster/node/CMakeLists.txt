@@ -8,7 +8,7 @@ tine_library(node
           pack_saver.cc progress_keeper.cc progress_source.cc recorder.cc room.cc run_packs.cc run_quota.cc transient_replays.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc
           access.cc log_witnesses.cc owners.cc relay_guard.cc tombstone_mover.cc
           transient_link.cc transient_node.cc transient_registry.cc transient_roles.cc view_of.cc
-          digest_cache.cc digester.cc reminders.cc
+          digest_cache.cc digester.cc reminders.cc computation_tests.cc
   LINKS tine_catalog tine_cluster tine_engine tine_health tine_trail spdlog::spdlog)
 
 # The sanitizers, too, replace the C library's threads.

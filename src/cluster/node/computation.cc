@@ -6,6 +6,7 @@
 #include "base/threads.h"
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
+#include "cluster/node/computation_tests.h"
 #include "cluster/node/room.h"
 #include "cluster/node/task_services.h"
 #include "execute/task/test_list.h"
@@ -56,6 +57,11 @@ std::pair<std::size_t, std::uint64_t> CountUnpacked(const TaskResult& root, cons
 bool AllPassed(const TaskResult& root) {
   const auto failed = [](const Step& step) { return step.failure.has_value(); };
   return root.outcome == Outcome::kOk && std::ranges::none_of(root.transcript.steps, failed);
+}
+
+std::vector<NodeId> WithSelf(std::vector<NodeId> workers, const Catalog& catalog) {
+  workers.push_back(catalog.peers.self());
+  return workers;
 }
 
 // This may take days, so it comes before the run takes its turn.
@@ -111,6 +117,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
     const Account::Scope scope(run->account());
     TRY(log->LoadGiven(catalog, entry, stop));
   }
+  run->RestoreCancelled(log->ListCancelledTests());
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(log), std::move(run), std::move(hooks)));
   if (entry.progress) TRY(computation->TakeOver(*entry.progress, stop));
@@ -122,12 +129,20 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
                                                                const std::stop_token& stop) {
   std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry, /*head_start=*/false)));
   run->Recall(stop);
+  // The last lead may have been lost before it had recorded these.
+  ViewsOfTests parting;
+  if (entry.spec.test_count > 0 && entry.level >= kLevelOfCommands) {
+    parting = LookAtTestsOn(catalog.peers, entry.id, WithSelf(run->Workers(), catalog), std::nullopt,
+                            RunningTests::PartingLook(run->progress().running));
+  }
   run->Halt();
   std::unique_ptr<LeadLog> opened =
       LeadLog::OpenClosed(catalog, entry, hooks.log, TimeLimit(kPatienceWithLogAtAbort, stop).token());
+  run->RestoreCancelled(opened->ListCancelledTests());
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(opened), std::move(run), std::move(hooks)));
   computation->StopSaving();
+  computation->tests_.KeepParting(std::move(parting));
   computation->is_only_for_abort_ = true;
   computation->lacks_log_ = entry.progress && computation->log_->adopted_appends() < entry.progress->log_appends;
   if (entry.progress) TRY(computation->TakeOver(*entry.progress, stop));
@@ -233,9 +248,7 @@ Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
 }
 
 void Computation::FlushWorkers(const std::stop_token& stop) {
-  std::vector<NodeId> nodes = run_->Workers();
-  nodes.push_back(catalog_.peers.self());
-  packs_->Flush(std::move(nodes), stop);
+  packs_->Flush(WithSelf(run_->Workers(), catalog_), stop);
 }
 
 PackedFiles Computation::CollectPacks(bool flush, const std::stop_token& stop) {
@@ -284,8 +297,8 @@ void Computation::AwaitHoldersOfPacks(const std::stop_token& stop) {
 void Computation::PrepareForAbort(const std::stop_token& stop) {
   const TimeLimit limit(LastReport::kPatience, stop);
   Errand errand(catalog_.peers, limit.token());
-  std::vector<NodeId> nodes = run_->Workers();
-  nodes.push_back(catalog_.peers.self());
+  std::vector<NodeId> nodes = WithSelf(run_->Workers(), catalog_);
+  std::vector<NodeId> answering;
   for (bool is_first = true; is_first || (!nodes.empty() && Sleep(LastReport::kPollInterval, limit.token()));
        is_first = false) {
     const std::vector<NodeId> asked = std::exchange(nodes, {});
@@ -293,10 +306,12 @@ void Computation::PrepareForAbort(const std::stop_token& stop) {
     const MutexLock lock(forked_mutex_);
     for (std::size_t i = 0; i < asked.size(); ++i) {
       if (!reports[i]) continue;
+      if (is_first) answering.push_back(asked[i]);
       if (reports[i]->has_uncommitted) nodes.push_back(asked[i]);
       for (const auto& [task, count] : reports[i]->forked) forked_[task] = std::max(forked_[task], count);
     }
   }
+  if (entry().level >= kLevelOfCommands && !stop.stop_requested()) tests_.TakePartingLooks(answering);
 }
 
 Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
@@ -315,6 +330,7 @@ Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, 
 Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
   ReleaseResults();
   Salvage salvage = run_->Gather(stop);
+  TRY(tests_.AddTo(salvage));
   if (std::ranges::any_of(salvage.ended, [](const Salvage::Child& child) { return !child.files.empty(); })) {
     salvage.packed = CollectPacks(/*flush=*/true, TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   }

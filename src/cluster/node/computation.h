@@ -6,6 +6,7 @@
 #include "cluster/node/progress_source.h"
 #include "cluster/node/verdict_gate.h"
 #include "compute/engine/engine.h"
+#include "compute/engine/running_tests.h"
 #include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
 
@@ -49,7 +50,8 @@ class Computation {
   // Before the run passes to another lead, which may have to abort it: saves all that has ended, unless that takes
   // long.
   void SaveProgress(const std::stop_token& stop);
-  // While its tasks still run: Engine::PrepareForAbort, on every node that has any. It waits only briefly.
+  // While its tasks still run: Engine::PrepareForAbort, on every node that has any, and a parting look at its
+  // tests. It waits only briefly.
   void PrepareForAbort(const std::stop_token& stop);
   // Writes all that a run which is being aborted has to show. See RecordWithSalvage.
   Result<RunRecord> SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop);
@@ -60,6 +62,8 @@ class Computation {
   Result<RunRecord> Show();
   // Likewise for the text of a listed test; see TestLogCopier.
   Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop);
+  Result<TestReply> Serve(const TestRequest& request);
+  Result<> CheckFailures() { return tests_.CheckFailures(); }  // See RunningTests.
   // What it is doing, with only the verdicts that may be shown. It may wait a moment for more to be saved.
   Activity ShowActivity();
   // Calls StopSaving, fills in the record's stats, and writes the file that stands for the run's results.
@@ -82,6 +86,7 @@ class Computation {
 
  private:
   void FlushWorkers(const std::stop_token& stop);
+  RunningTests::Hooks HooksForTests();
   void AwaitHoldersOfPacks(const std::stop_token& stop);
   Result<RunRecord> SaveWhatCanBeRead(Error why, std::uint64_t free_bytes, const std::stop_token& stop);
   Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
@@ -108,6 +113,7 @@ class Computation {
   bool is_only_for_abort_ = false;
   bool lacks_log_ = false;  // Some that the saved progress rests on.
   TestLogCopier test_logs_{*run_, hold_};
+  RunningTests tests_{*run_, spec_, HooksForTests()};
 
   std::timed_mutex mutex_;  // Publishing holds it while it writes to the vault.
   Publication published_;

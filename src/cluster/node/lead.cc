@@ -538,6 +538,7 @@ void Lead::Tick(Deadline now) {
     ReleaseText(**running);
     if (ShouldLeave(*catalog_.peers.view(), catalog_.peers.self())) (*running)->run().MoveIfCheap();
     progress = (*running)->run().progress();
+    if (const Result<> going = (*running)->CheckFailures(); !going) AbortSoon(going.error());
   }
   std::unique_lock lock(mutex_);
   if (catalog_.census.IsInDoubt(known_.entry)) {

@@ -8,6 +8,7 @@
 #include "base/threads.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/log_witnesses.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -249,6 +250,29 @@ void LeadLog::Close() {
     closed_ = true;
   }
   replicator_ = {};
+}
+
+std::vector<std::uint32_t> LeadLog::ListCancelledTests() {
+  const std::lock_guard lock(mutex_);
+  return tine::ListCancelledTests(given_ ? *given_ : writer_.log());
+}
+
+Result<Bytes> LeadLog::SaveLogOfTest(std::uint32_t test) {
+  const std::lock_guard lock(mutex_);
+  return tine::SaveLogOfTest(given_ ? *given_ : writer_.log(), test);
+}
+
+Result<> LeadLog::BeginChain(const TaskId& chain, const std::optional<LogEntry>& entry) {
+  const auto is_safe = std::make_shared<std::atomic<int>>(-1);
+  const auto note = [is_safe](bool safe) { *is_safe = safe ? 1 : 0; };
+  if (entry) {
+    Append({run_, {chain, Hash(), {*entry}}}, [note](const Result<AppendChain::Reply>& done) { note(done && *done); });
+  } else {
+    Read({run_, chain},
+         [note](const Result<ReadChain::Reply>& page) { note(page && *page && !(*page)->entries.empty()); });
+  }
+  for (const Deadline give_up = After(2 * kHold); *is_safe < 0 && !Passed(give_up);) Sleep(5ms, {});
+  return *is_safe > 0 ? Result<>() : Fail(ErrorKind::kUnavailable, "the run's input log is still being saved");
 }
 
 Result<FileRef> LeadLog::Save(BlobSink& sink) {

@@ -16,7 +16,7 @@ namespace tine {
 inline constexpr std::uint32_t kMaxHandovers = 3;
 
 // The input log of a run that this node leads: drives a LogWriter, and answers the run's tasks on every node. A run
-// that makes no logged call costs no thread and no write. Thread-safe; only Open, Close and Save block.
+// that makes no logged call costs no thread and no write. Thread-safe; only Open, BeginChain, Close and Save block.
 class LeadLog {
  public:
   struct Hooks {
@@ -37,6 +37,10 @@ class LeadLog {
 
   void Read(const ReadChain& request, Respond<ReadChain> respond);
   void Append(const AppendChain& request, Respond<AppendChain> respond);
+  std::vector<std::uint32_t> ListCancelledTests();
+  Result<Bytes> SaveLogOfTest(std::uint32_t test);
+  // See RunningTests::Hooks::log. It blocks, and is kUnavailable if the chain is slow to become safe.
+  Result<> BeginChain(const TaskId& chain, const std::optional<LogEntry>& entry);
   // Tells those who have waited long to ask again.
   void Tick(Deadline now);
 

@@ -61,6 +61,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       searches_(RunTable::kShards, kMaxQueued),
       packs_(16, kMaxQueued),
       showings_(32, kMaxQueued),
+      looks_(16, kMaxQueued),
       collecting_(32, kMaxQueued),
       guarding_(4, kMaxQueued) {}
 
@@ -320,6 +321,18 @@ void PeerService::Serve(ShowRun request, Respond<ShowRun> respond) {
 void PeerService::Serve(ShowTest request, Respond<ShowTest> respond) {
   RespondFrom(showings_, std::move(respond), [this, request]() -> Result<ShowTest::Reply> {
     return TRY(leads_.Find(request.run))->ShowTestLogs(request.number);
+  });
+}
+
+void PeerService::Serve(AskOfTest request, Respond<AskOfTest> respond) {
+  RespondFrom(showings_, std::move(respond), [this, request = std::move(request)]() -> Result<TestReply> {
+    return TRY(ComputationOf(request.run))->Serve(request.request);
+  });
+}
+
+void PeerService::Serve(LookAtTests request, Respond<LookAtTests> respond) {
+  RespondFrom(looks_, std::move(respond), [this, request = std::move(request)] {
+    return leads_.engine().LookAtTests(request.run, request.only, request.look);
   });
 }
 

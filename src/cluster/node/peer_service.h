@@ -75,6 +75,8 @@ class PeerService {
   void Serve(SampleWorld request, Respond<SampleWorld> respond);
   void Serve(ShowRun request, Respond<ShowRun> respond);
   void Serve(ShowTest request, Respond<ShowTest> respond);
+  void Serve(AskOfTest request, Respond<AskOfTest> respond);
+  void Serve(LookAtTests request, Respond<LookAtTests> respond);
   void Serve(ObserveRun request, Respond<ObserveRun> respond);
   void Serve(WatchRun request, Respond<WatchRun> respond);
 
@@ -120,6 +122,7 @@ class PeerService {
   WorkerPool searches_;
   WorkerPool packs_;
   WorkerPool showings_;    // Each may wait for `packs_` on other nodes.
+  WorkerPool looks_;       // Each may wait for a test, and `showings_` on other nodes for it.
   WorkerPool collecting_;  // Each may wait for leads' digests.
   WorkerPool guarding_;    // It posts to the others.
 };

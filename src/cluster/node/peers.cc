@@ -23,6 +23,8 @@ bool MayTransientAsk(const PeerRequest& request) {
 std::chrono::milliseconds Hold(const PeerRequest& request) {
   if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun, ShowTest, DigestRun>(request)) return 2s;
   if (IsOneOf<CollectDigests>(request)) return 3s;
+  if (const auto* looking = std::get_if<LookAtTests>(&request)) return PatienceWith(looking->look);
+  if (IsOneOf<AskOfTest>(request)) return 10s;
   return IsOneOf<WatchRun>(request) ? WatchRun::kHold + 100ms : 0ms;
 }
 
@@ -44,6 +46,8 @@ std::chrono::seconds Patience(const PeerRequest& request) {
               MeasureDisk, MeasureRoom, FlushPacks, PrepareAbort>(request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
+  if (const auto* looking = std::get_if<LookAtTests>(&request)) return PatienceWith(looking->look) + 2s;
+  if (IsOneOf<AskOfTest>(request)) return 15s;
   if (IsOneOf<GetBlobs, SealLog, ShowRun, ShowTest, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval,
               SaveTombstone, SaveSettings, SearchShard, PlacePack, NotePack, NoteOwners, CollectDigests, DigestRun>(
           request))

@@ -81,6 +81,15 @@ Result<> RelayGuard::Admit(const ShowTest& request, Respond<ShowTest>& respond) 
   return CheckMayFollow(*request.asker, request.run);
 }
 
+Result<> RelayGuard::Admit(AskOfTest& request, const Respond<AskOfTest>& /*respond*/) const {
+  TRY(CheckMayFollow(*request.asker, request.run));
+  request.request.user = request.asker->name;
+  const std::string owner = TRY(leads_.Find(request.run))->owner().user;
+  if (request.request.kind != TestRequest::Kind::kCancel || owner == request.asker->name) return {};
+  return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they and the administrator can cancel its tests",
+              ToString(request.run), owner);
+}
+
 Result<> RelayGuard::Admit(const ObserveRun& request, const Respond<ObserveRun>& /*respond*/) const {
   return CheckMayFollow(*request.asker, request.run);
 }

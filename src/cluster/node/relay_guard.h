@@ -24,6 +24,7 @@ class RelayGuard {
   Result<> Admit(GetBlobs& request, const Respond<GetBlobs>& respond);
   Result<> Admit(const ShowRun& request, Respond<ShowRun>& respond);
   Result<> Admit(const ShowTest& request, Respond<ShowTest>& respond);
+  Result<> Admit(AskOfTest& request, const Respond<AskOfTest>& respond) const;
   Result<> Admit(const ObserveRun& request, const Respond<ObserveRun>& respond) const;
   Result<> Admit(const WatchRun& request, const Respond<WatchRun>& respond) const;
 

@@ -131,6 +131,9 @@ void TransientRoles::Handle(PeerRequest request, Rpc::Reply reply) {
       respond(pack_saver_.Serve(typed));
     } else if constexpr (std::is_same_v<Request, PrepareAbort>) {
       respond(engine_->PrepareForAbort(typed.run, typed.is_first));
+    } else if constexpr (std::is_same_v<Request, LookAtTests>) {
+      RespondFrom(looks_, std::move(respond),
+                  [this, typed] { return engine_->LookAtTests(typed.run, typed.only, typed.look); });
     } else if constexpr (std::is_same_v<Request, ShowLoad>) {
       RespondFrom(gauging_, std::move(respond), [this] {
         NodeLoad load = ReadWorkload(*engine_, peers_, memory_bytes_);

@@ -48,6 +48,7 @@ class TransientRoles {
   TaskServices task_services_;
   std::unique_ptr<Engine> engine_;
   WorkerPool gauging_{1, /*max_queued=*/16};
+  WorkerPool looks_{16, /*max_queued=*/256};
   std::jthread thread_;
 };
 

@@ -54,6 +54,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   const bool is_test = start_.ticket->job.tests && !id().task.is_root() && !start_.remake;
   Result<schedule::Answer> answer = is_test ? RunTest(pooled, outcome.cost) : RunAndPack(pooled, outcome.cost);
   is_under_way_ = false;
+  window_.Close();
   if (const Error* why = why_it_gave_way_; why != nullptr && !answer) {
     answer = std::unexpected(why == &kShortOfMemory ? site_->cache->account().Shortage() : *why);
   }
@@ -328,7 +329,7 @@ Result<Siblings> Attempt::Await(const Join& join) {
     const PhaseScope phase(Phase::kJoin);
     if (!has_uncommitted() || !sleeper_.Sleep(stop_.get_token(), kLongestWaitWithUnsavedValues)) {
       std::ignore = Commit();  // The child may hang, and this task then be debugged. See EarlyCommits.
-      if (!sleeper_.Sleep(stop_.get_token())) return Stopped();
+      if (!SleepAtJoin()) return Stopped();
     }
     CoreSeat::Take();
   }

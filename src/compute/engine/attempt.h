@@ -14,6 +14,7 @@
 #include "compute/engine/site_reader.h"
 #include "compute/schedule/effects.h"
 #include "execute/sandbox/turn_watch.h"
+#include "execute/task/test_window.h"
 #include "runs/run/input_log.h"
 
 namespace tine::engine {
@@ -43,6 +44,9 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void SetParked(bool is_parked);
   void TakeCheckpointSoon() { checkpoints_.TakeSoon(); }
   TurnWatch& turn_watch() { return turn_watch_; }
+  // Whether it is under way, at a test of a list.
+  bool can_be_looked_at() const { return is_under_way_ && is_at_test() && !start_.remake; }
+  TestWindow* test_window() override { return &window_; }
 
  private:
   // Gives up the attempt's slot while a fetch is slow.
@@ -115,6 +119,11 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // Hands the root's events to its lead. The log must have been committed, or another attempt might differ.
   void ReleaseEvents();
 
+  bool is_at_test() const { return start_.ticket->job.tests && id().task.depth() == 1; }
+  Result<std::optional<Cancellation>> FindCancellation() override;
+  // Until it is woken. False if it is stopped.
+  bool SleepAtJoin();
+
   bool has_checkpoints() const;  // For the loss of its node.
   CheckpointKeeper* checkpoint_keeper() override;
 
@@ -154,6 +163,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   const SpillRelief::Member* in_test_ = nullptr;
   Sleeper sleeper_;
   TurnWatch turn_watch_;
+  TestWindow window_;
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.
   std::map<std::uint32_t, std::vector<schedule::Ending>> taken_;
   bool is_behind_ = false;  // The last look ahead was long, so there may be more to see at once.

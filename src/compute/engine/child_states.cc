@@ -23,6 +23,7 @@ std::vector<ChildState> StatesOf(std::span<const schedule::StartedChild> childre
     if (const std::optional<TestEnd>& test = result->test) {
       state.time = test->cpu_time;
       state.timed_out = test->timed_out;
+      state.is_cancelled = test->is_cancelled;
     }
   }
   return states;

@@ -76,7 +76,7 @@ void CoreSeat::Leave() {
   seat->cores_.Leave(*std::exchange(seat->taken_, std::nullopt), sched_getcpu(), std::chrono::steady_clock::now());
 }
 
-bool Sleeper::Sleep(const std::stop_token& stop, std::optional<std::chrono::seconds> limit) {
+bool Sleeper::Sleep(const std::stop_token& stop, std::optional<std::chrono::milliseconds> limit) {
   static thread_local const pid_t kThisThread = gettid();
   std::unique_lock lock(mutex_);
   if (!woken_) {

@@ -68,7 +68,7 @@ class Sleeper {
  public:
   // Leaves the thread's seat meanwhile. Returns at once if Wake has been called since it last returned. False if it was
   // stopped or the time ran out.
-  bool Sleep(const std::stop_token& stop, std::optional<std::chrono::seconds> limit = std::nullopt);
+  bool Sleep(const std::stop_token& stop, std::optional<std::chrono::milliseconds> limit = std::nullopt);
   void Wake();
 
  private:

@@ -31,6 +31,7 @@ class Driver final : public Engine {
   void SaveTasks(Deadline give_up) override;
   bool IsSavingTasks() override;
   LastReport PrepareForAbort(RunId run, bool is_first) override;
+  ViewsOfTests LookAtTests(RunId run, std::optional<std::uint32_t> only, const TestLook& look) override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
   std::set<RunId> ListRunsOnDisk() override;
   void RemoveFromDisk(const std::set<RunId>& runs) override;

@@ -125,6 +125,19 @@ class LedRun : public BlobSource {
     return std::nullopt;
   }
 
+  // These five are for the tests of a list, by k for task 0.k. See RunningTests.
+  virtual std::optional<NodeId> FindNodeOfTest(std::uint32_t /*test*/) const { return std::nullopt; }
+  // False if it has ended. Otherwise its result will be made from its cancellation, which must now be logged.
+  virtual bool CancelTest(std::uint32_t /*test*/) { return false; }
+  virtual bool IsCancelled(std::uint32_t /*test*/) const { return false; }
+  // Before any other call: those that the input log has as cancelled.
+  virtual void RestoreCancelled(std::span<const std::uint32_t> /*tests*/) {}
+  struct TestCounts {
+    std::uint32_t ended = 0;
+    std::uint32_t failed = 0;  // And were neither waived nor cancelled.
+  };
+  virtual TestCounts CountTests() { return {}; }
+
   // Reads as this does, but gives up when `stop` is requested, and a blob that this node made and has retired is
   // kNotFound. It must not outlive this.
   virtual std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) = 0;
@@ -180,6 +193,11 @@ class Engine {
   // Before the run is aborted, so that its hung tasks can be debugged. The `is_first` call has each of them on this
   // node commit its logged values. It never blocks.
   virtual LastReport PrepareForAbort(RunId /*run*/, bool /*is_first*/) { return {}; }
+
+  // Of that test of the run's list, or of all that are running here. It blocks for at most PatienceWith(look).
+  virtual ViewsOfTests LookAtTests(RunId /*run*/, std::optional<std::uint32_t> /*only*/, const TestLook& /*look*/) {
+    return {};
+  }
 
   // `ticket.lead` must be this node. If an earlier epoch left results on any node, they are used. kCancelled if this
   // node has seen a later epoch.

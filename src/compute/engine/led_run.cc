@@ -10,6 +10,7 @@
 #include "compute/engine/save_task.h"
 #include "compute/engine/saved_answers.h"
 #include "compute/engine/site_reader.h"
+#include "compute/engine/test_tally.h"
 
 namespace tine::engine {
 namespace {
@@ -140,7 +141,13 @@ class Led final : public LedRun {
   }
 
   Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& witness) override {
-    leadership_->SetPublisher(&publish, &witness);
+    const Publish count_and_publish = [&](const Transcript& addition) {
+      for (const Step& step : addition.steps) {
+        if (step.test) tally_.Add(step.task.number(), !step.failure, *step.test);
+      }
+      publish(addition);
+    };
+    leadership_->SetPublisher(&count_and_publish, &witness);
     driver_.Tell([&](Scheduler& scheduler) { scheduler.StartRoot(run_, epoch_); });
     std::optional<schedule::Ending> ending = leadership_->ending().Wait(stop);
     if (!ending) {
@@ -160,6 +167,7 @@ class Led final : public LedRun {
 
   void Restore(NodeId maker, std::vector<schedule::Finished> answers) override {
     const Account::Scope scope(account());
+    std::erase_if(answers, [&](const schedule::Finished& one) { return IsOverruled(one); });
     ended_.Restore(answers);
     driver_.Tell([&](Scheduler& scheduler) { scheduler.Restore(run_, epoch_, maker, answers); });
   }
@@ -273,6 +281,7 @@ class Led final : public LedRun {
       const std::uint32_t number = TaskId::FirstTryOf(task.number());
       if (boost::icl::contains(joined.numbers(), number)) continue;
       Result<TaskResult> result = UnpackResult(answer, task, *salvage.blobs);
+      if (result && IsOverruled(task, *result)) continue;
       result ? unfinished.subtract(number) : unfinished.add(number);
       if (result) salvage.ended.push_back(joined.Unjoined(task, *std::move(result)));
     }
@@ -302,7 +311,43 @@ class Led final : public LedRun {
     }
     if (!answer) return std::nullopt;
     TaskResult result = TRY(UnpackResult(*answer, task, *blobs));
+    if (IsOverruled(task, result)) return std::nullopt;
     return ChildFiles{std::move(result.files), std::move(blobs)};
+  }
+
+  std::optional<NodeId> FindNodeOfTest(std::uint32_t test) const override {
+    return driver_.Tell([&](Scheduler& scheduler) { return scheduler.FindNodeOfTest(run_, epoch_, test); });
+  }
+
+  bool CancelTest(std::uint32_t test) override {
+    return driver_.Tell([&](Scheduler& scheduler) {
+      if (!scheduler.CancelTest(run_, epoch_, test)) return false;
+      const MutexLock lock(cancelled_mutex_);
+      cancelled_.insert(test);
+      return true;
+    });
+  }
+
+  bool IsCancelled(std::uint32_t test) const override {
+    const MutexLock lock(cancelled_mutex_);
+    return cancelled_.contains(test);
+  }
+
+  void RestoreCancelled(std::span<const std::uint32_t> tests) override {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.RestoreCancelled(run_, epoch_, tests); });
+    const MutexLock lock(cancelled_mutex_);
+    cancelled_ = {tests.begin(), tests.end()};
+  }
+
+  TestCounts CountTests() override {
+    BriefReader reader(driver_, site_, site_->ended.get_token());
+    for (const schedule::StartedChild& child :
+         driver_.Tell([&](Scheduler& scheduler) { return scheduler.ListStartedChildren(run_, epoch_); })) {
+      if (!child.answer.bytes || tally_.Has(child.number)) continue;
+      const auto result = FileOf(child.answer).size > 0 ? ReadVerdict(child, &reader) : UnpackIfInline(child.answer);
+      if (result && result->test) tally_.Add(child.number, result->outcome == Outcome::kOk, *result->test);
+    }
+    return tally_.counts();
   }
 
   std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) override {
@@ -364,6 +409,12 @@ class Led final : public LedRun {
     return ticket && ticket->job.tests;
   }
 
+  // A test may have ended on its node just as it was cancelled. That result does not count.
+  bool IsOverruled(const schedule::Finished& one) const { return one.grants.empty() && IsCancelled(one.task.number()); }
+  bool IsOverruled(const TaskId& task, const TaskResult& result) const {
+    return result.test && !result.test->is_cancelled && IsCancelled(task.number());
+  }
+
   // Of a result that is in a file. That may be all of a child's writes, so it is read only once, and only from `blobs`.
   std::optional<TaskResult> ReadVerdict(const schedule::StartedChild& child, BlobSource* blobs) const {
     if (const MutexLock lock(verdicts_mutex_); verdicts_.contains(child.number))
@@ -415,7 +466,7 @@ class Led final : public LedRun {
       const MutexLock lock(mutex);
       for (const schedule::Finished& one : answers) {
         const auto* answer = std::get_if<schedule::Answer>(&one.ending);
-        if (answer != nullptr && is_wanted(maker, one.task)) found.emplace(one.task, *answer);
+        if (answer != nullptr && is_wanted(maker, one.task) && !IsOverruled(one)) found.emplace(one.task, *answer);
       }
     };
     saved->ReadAnswers(is_wanted, add, stop);
@@ -442,6 +493,9 @@ class Led final : public LedRun {
   std::shared_ptr<Leadership> leadership_;
   AnswerReader reader_;
   mutable EndedChildren ended_;
+  TestTally tally_;
+  mutable Mutex cancelled_mutex_;
+  std::set<std::uint32_t> cancelled_ GUARDED_BY(cancelled_mutex_);  // It outlasts the scheduler's.
   mutable Mutex verdicts_mutex_;
   struct Verdict {
     TaskResult result;

@@ -49,7 +49,10 @@ void DropFirstTries(std::map<TaskId, schedule::Answer>& answers) {
 Salvage SalvageOfAnswers(std::span<const schedule::Finished> answers, std::unique_ptr<BlobSource> blobs) {
   std::map<TaskId, schedule::Answer> by_task;
   for (const schedule::Finished& one : answers) {
-    if (const auto* answer = std::get_if<schedule::Answer>(&one.ending)) by_task.emplace(one.task, *answer);
+    if (const auto* answer = std::get_if<schedule::Answer>(&one.ending)) {
+      // A test may have ended just as it was cancelled. Only the later try counts.
+      if (!by_task.contains(one.task) || !one.grants.empty()) by_task[one.task] = *answer;
+    }
   }
   DropFirstTries(by_task);
   Salvage salvage{.blobs = std::move(blobs)};

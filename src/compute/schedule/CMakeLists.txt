@@ -15,3 +15,4 @@ tine_test(schedule SHARDS 4
           preemption_test.cc timeline_test.cc
   LINKS tine_schedule_testing)
 target_sources(schedule_test PRIVATE job_queue_test.cc scouting_test.cc subtrees_test.cc)
+target_sources(tine_schedule PRIVATE cancelled_tests.cc)

@@ -71,8 +71,10 @@ void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_b
   Fork& fork = open_[family.id] = {&family, count, held, all, all};
   link_.progress().forked += count;
   if (family.id.parent.is_root()) left_by_root_.clear();
+  GrantToCancelled(fork);
   for (const auto& [key, record] : family.records) {
-    if (key.second == 0 && key.first < count && record.answer.bytes) MakeReady(fork, key.first, record.answer);
+    if (key.first >= count || key.second != fork.GrantsOf(key.first).size()) continue;
+    if (record.answer.bytes) MakeReady(fork, key.first, record.answer);
   }
   // Workers that were recalled may be busy with some children already.
   const TaskId end = family.ChildId(count);

@@ -79,6 +79,12 @@ class Forks {
   void Skip(const TaskId& parent, const Join& join);
   // Makes a child that was taken pending again.
   void Grant(const ForkId& id, std::uint32_t index, Range grant);
+  // See LedRun::CancelTest.
+  bool Cancel(std::uint32_t test);
+  void SetCancelled(std::span<const std::uint32_t> tests) { cancelled_ = {tests.begin(), tests.end()}; }
+  std::vector<TaskId> ListCancelledToRun() const;
+  // Lends an unfinished child to this node, whoever has it.
+  Lent TakeBack(const TaskId& task);
   // Makes pending again each child that is ready, and that no join has asked for. Their results still count in
   // ready_bytes until a join asks for more of that fork, so that they do not just come back.
   void ShedResultsAhead();
@@ -217,6 +223,7 @@ class Forks {
   bool HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const;
   bool IsKnownSlow(NodeId node) const;
   void ReleaseGivenUp();
+  void GrantToCancelled(Fork& fork);
   void NoteCrawlingNode();
   void NoteUnfit(NodeId node, ErrorCode why, Duration wasted);
   void DropSuspectHomes();
@@ -252,6 +259,7 @@ class Forks {
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;
   GivenUpTests given_up_{link_};
+  std::set<std::uint32_t> cancelled_;  // Children of the root.
   std::map<NodeId, Unfit> unfit_;
   std::map<NodeId, LastPull> pulls_;
   std::multimap<Time, TaskId> retries_;

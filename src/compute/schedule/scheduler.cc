@@ -184,6 +184,21 @@ Indexes Scheduler::AbandonedByRoot(RunId run, Epoch epoch) const {
   return led != nullptr ? led->tasks().forks().abandoned_by_root() : Indexes();
 }
 
+bool Scheduler::CancelTest(RunId run, Epoch epoch, std::uint32_t test) {
+  Run* led = FindLed(run, epoch);
+  return led != nullptr && led->tasks().CancelTest(test);
+}
+
+void Scheduler::RestoreCancelled(RunId run, Epoch epoch, std::span<const std::uint32_t> tests) {
+  if (Run* led = FindLed(run, epoch)) led->tasks().SetCancelled(tests);
+}
+
+std::optional<NodeId> Scheduler::FindNodeOfTest(RunId run, Epoch epoch, std::uint32_t test) const {
+  const Run* led = FindLed(run, epoch);
+  const Forks::Loan* loan = led != nullptr ? led->tasks().forks().FindLoan(TaskId::Root().Child(test)) : nullptr;
+  return loan != nullptr ? std::optional(loan->node) : std::nullopt;
+}
+
 Efforts Scheduler::efforts(RunId run, Epoch epoch) const {
   const Run* led = FindLed(run, epoch);
   return led != nullptr ? led->tasks().forks().efforts() : Efforts();

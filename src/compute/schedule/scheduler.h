@@ -63,6 +63,10 @@ class Scheduler {
   RootsChildren ListRootsChildren(RunId run, Epoch epoch) const;
   Indexes AbandonedByRoot(RunId run, Epoch epoch) const;
   Efforts efforts(RunId run, Epoch epoch) const;
+  // As in LedRun.
+  bool CancelTest(RunId run, Epoch epoch, std::uint32_t test);
+  void RestoreCancelled(RunId run, Epoch epoch, std::span<const std::uint32_t> tests);
+  std::optional<NodeId> FindNodeOfTest(RunId run, Epoch epoch, std::uint32_t test) const;
   std::vector<StartedChild> ListStartedChildren(RunId run, Epoch epoch) const;
   std::optional<Progress> progress(RunId run, Epoch epoch) const;
   std::optional<Activity> Observe(RunId run, Epoch epoch) const;

@@ -400,6 +400,7 @@ void Tasks::Tick() {
   forks_.Tick([&](const TaskId& task) { return claims_.Find(task) != nullptr; });
   ConfirmAdopted();
   NoteOwnWork();
+  StartCancelled();
   for (const TaskId& task : recalls_.Tick()) EndRecall(task);
   if (link_.ticket()->has_checkpoints() && forks_.IsOpen(TaskId::Root())) recalls_.AskLatecomers();
   checkpoints_.Tick([&](const TaskId& task) { return IsExpected(task); });

@@ -129,6 +129,8 @@ class Tasks {
   }
 
   void ForgetFailures() { forks_.ForgetFailures(); }
+  bool CancelTest(std::uint32_t test) { return forks_.Cancel(test); }
+  void SetCancelled(std::span<const std::uint32_t> tests) { forks_.SetCancelled(tests); }
 
   // While the node is draining. Whether an attempt has yet to take its checkpoint, or to have it copied.
   bool IsSaving() const;
@@ -166,6 +168,7 @@ class Tasks {
   // Does for the adopted what a Report and its Receipt do for tasks on other nodes.
   void ConfirmAdopted();
   void NoteOwnWork();
+  void StartCancelled();
 
   // These two return the fork of what they started, or null if it was under way already.
   const Lineage::Family* StartHere(const TaskId& task, Seat seat);

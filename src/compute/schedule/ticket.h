@@ -87,7 +87,9 @@ struct ChildState {
   std::optional<std::chrono::nanoseconds> time;  // Since it was lent; or, once it has ended, a test's processor time.
   std::optional<std::string> failure;            // The start of the reason.
   bool timed_out = false;
+  bool is_cancelled = false;
   TINE_FIELDS(number, has_ended, time, failure, timed_out)
+  TINE_ADDED_FIELDS(is_cancelled)
 };
 
 // A run's tasks on one node, just before it is aborted.

@@ -90,6 +90,8 @@ class PausedCommand {
   virtual ~PausedCommand() = default;
   // It may be called again. An error of `save`'s, or a host that cannot list pages, does the command no harm.
   virtual Result<CommandState> Save(const SaveBlob& save) = 0;
+  // How many calls it has made. Its text so far is as they left it.
+  virtual std::uint64_t calls() const = 0;
 };
 
 // The caller's side. Every call comes from the thread that is in CommandRun::Run. An error ends the run and is returned
@@ -121,6 +123,8 @@ class CommandHost {
   // Asked about every 10 ms. Soon after a yes, unless the command ends first, it stands still for the next call.
   virtual bool WantsPause() { return false; }
   virtual Result<> WhilePaused(PausedCommand& /*command*/) { return {}; }
+  // Asked with Observe. After a yes, it is stopped as if its `timeout` had run out.
+  virtual bool WantsEnd() const { return false; }
 
   // A line for each system call, with abi::command::kTraceCalls.
   virtual void Trace(std::string_view /*line*/) {}

@@ -197,7 +197,7 @@ void KernelMessages::CountName(std::size_t size_bytes) {
 bool KernelMessages::End(ByteView payload) {
   const auto end = TakeFront<abi::command::End>(payload);
   if (!end) return false;
-  const bool may_time_out = spec_.timeout || spec_.stop_at_call == end->calls;
+  const bool may_time_out = spec_.timeout || host_.WantsEnd() || spec_.stop_at_call == end->calls;
   const bool is_valid = (end->ending == Ending::kExited && end->status <= 255) ||
                         (end->ending == Ending::kSignalled && end->status > 0 && end->status < NSIG) ||
                         (end->status == 0 && (end->ending == Ending::kFailed || end->ending == Ending::kOutOfTicks ||

@@ -135,7 +135,7 @@ Result<> Supervisor::Watch() {
   if (Measure() > kMostHostProcesses) messages_.FailKernel("started too many processes");
   PlanCensus();
   TRY(host_.Observe(usage_));
-  if (!spec_.timeout || usage_.processor_time < *spec_.timeout) return {};
+  if (!host_.WantsEnd() && (!spec_.timeout || usage_.processor_time < *spec_.timeout)) return {};
   if (!time_was_up_at_) time_was_up_at_ = usage_.processor_time;
   if (usage_.processor_time > *time_was_up_at_ + kTimeToEnd) {
     return Fail(ErrorKind::kAbort, "a test's kernel did not stop at its `timeout`");

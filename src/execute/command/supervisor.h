@@ -23,6 +23,7 @@ class Supervisor final : private PausedCommand {
   Result<> AwaitRestored();
   Result<> AskForPause();
   Result<CommandState> Save(const SaveBlob& save) override;
+  std::uint64_t calls() const override { return *messages_.paused_at(); }
 
   Result<> CheckNotStopped() const;
   // Returns how many processes there are.

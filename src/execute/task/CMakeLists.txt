@@ -26,6 +26,9 @@ target_sources(tine_task PRIVATE attempt_coverage.cc coverage_report.cc coverage
 target_sources(tine_task PRIVATE pass_pattern.cc plusargs.cc variables.cc waivers.cc)
 target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
 
+# Looking at a running test, and cancelling it.
+target_sources(tine_task PRIVATE attempt_looks.cc cancelled_test.cc test_window.cc unfinished_files.cc)
+
 # Tests that are commands.
 target_sources(tine_task PRIVATE command_attempt.cc command_checkpoints.cc command_files.cc command_line.cc command_runner.cc files_image.cc other_simulators.cc shared_images.cc)
 target_sources(tine_task PRIVATE passed_files.cc passed_links.cc step_record.cc test_steps.cc)

@@ -62,12 +62,14 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
   if (from == nullptr) TRY(StartTest());
   if (from == nullptr) BeginInspection(/*is_resumed=*/false);
-  stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false) || host_.IsParked(); });
+  OpenWindow();
+  stage_.sandbox->set_wants_stop(
+      [this] { return IsCheckpointDue(/*is_last=*/false) || host_.IsParked() || IsLookedAt(); });
   std::optional<Stop> stop;
   if (!ended_) stop = TRY(from != nullptr ? Resume(*from) : Enter());
   while (stop) {
     if (host_.IsParked()) stop = TRY(StandStill(*std::move(stop)));
-    stop = TRY(Dispatch(TRY(CheckpointIfDue(*std::move(stop)))));
+    stop = TRY(Dispatch(TRY(CheckpointIfDue(TRY(AnswerLooks(*std::move(stop)))))));
   }
   ExplainFailedBoot();
 
@@ -584,6 +586,7 @@ Result<> Attempt::WhileToolWorks() {
   TRY(host_.AwaitTurn());
   TRY(MakeRoom());
   early_commits_.OnTimer();
+  AnswerLooks();
   return ReleaseTextIfDue();
 }
 

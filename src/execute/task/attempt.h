@@ -114,6 +114,13 @@ class Attempt {
   Result<> PrepareTestForCheckpoint();
   Result<> ConcludeTest();
 
+  // In attempt_looks.cc.
+  void OpenWindow();
+  bool IsLookedAt() const;
+  void AnswerLooks();
+  Result<Stop> AnswerLooks(Stop stop);
+  Result<ViewOfTest> View(const TestLook& look);
+
   // In attempt_coverage.cc: the parts of the root, and of a task that sums.
   Result<> SumCoverage(ByteView reports_of_tests);
   Result<TaskResult> SumShareOfCoverage();
@@ -137,6 +144,7 @@ class Attempt {
                    stage_.context.cache.account().budget().limit_bytes() / 2, [this] { return WhileToolWorks(); }};
   TestPart test_{stage_.context, id_, files_, transcriber_};
   Timeout timeout_{guest_, host_};
+  TestWindow* window_ = nullptr;
   // Only with a list of tests: what CpuTime and ReadCpuClock gave at the start, or at the last checkpoint. Both
   // leave out the tools that were running then.
   std::chrono::nanoseconds cpu_time_then_{};
@@ -171,7 +179,7 @@ class Attempt {
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, file_calls_, children_,
                      rollback_, tools_, pacer_, text_held_until_, ended_, has_tried_inline_, keeper_, work_, test_,
                      cpu_clock_then_, outbox_, previewed_bytes_, next_preview_, clock_, position_reader_, progress_,
-                     thread_clock_then_))
+                     thread_clock_then_, window_))
 };
 
 }  // namespace tine

@@ -111,6 +111,7 @@ Result<Stop> Attempt::StandStill(Stop stop) {
   const auto meanwhile = [&]() -> Result<> {
     TRY(stage_.pager.KeepWithinBudget());
     TRY(ReleaseTextIfDue());
+    AnswerLooks();
     TRY(CheckpointIfDue(stop, /*is_failing=*/false));
     return {};
   };

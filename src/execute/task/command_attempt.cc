@@ -2,10 +2,14 @@
 
 #include <csignal>
 
+#include "base/error_code.h"
+#include "base/wakeup.h"
 #include "execute/command/command_run.h"
 #include "execute/command/image_index.h"
 #include "execute/task/command_line.h"
 #include "execute/task/task_fault.h"
+#include "execute/task/test_window.h"
+#include "execute/task/unfinished_files.h"
 
 namespace tine {
 namespace {
@@ -18,6 +22,9 @@ static_assert(CommandSetup::kMostCpus <= abi::command::kMostCpus);
 
 constexpr std::uint64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kChunksReadAhead = 16;
+constexpr auto kLongestWaitToBeStopped = 15s;
+
+bool IsDecided(const TimeoutMark& mark) { return mark.stops_at_next || mark.slices == abi::kNoLimit; }
 
 // As a shell would give it.
 std::int32_t ExitCodeOf(const CommandOutcome& outcome) {
@@ -58,6 +65,7 @@ Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheck
   spec.from = from;
   TRY(PlanTimeout(spec));
   const CommandOutcome outcome = TRY(RunToEnd(std::move(spec), stop));
+  if (is_parting_ && outcome.ending == Ending::kTimedOut) return std::unexpected(Part(stop));
   TRY(LogTimeout(outcome));
   TaskResult result = TRY(Conclude(outcome));
   TRY(host_.log().Commit());
@@ -113,10 +121,10 @@ Result<CommandOutcome> CommandAttempt::RunToEnd(CommandSpec spec, const std::sto
 
 Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
   if (!test_.setup().timeout) return {};
-  const std::optional<TimeoutMark> logged = TRY(host_.log().NextTimeout([] { return std::optional<TimeoutMark>(); }));
-  is_timeout_open_ = !logged;
+  TRY(FollowTimeout(std::nullopt));
+  is_timeout_open_ = !IsDecided(logged_);
   if (is_timeout_open_) spec.timeout = *test_.setup().timeout - (step_ != nullptr ? step_->spent : 0ns);
-  if (logged && logged->stops_at_next) spec.stop_at_call = logged->slices;
+  if (logged_.stops_at_next) spec.stop_at_call = logged_.slices;
   if (spec.from && spec.from->state.calls > spec.stop_at_call.value_or(abi::kNoLimit)) {
     return std::unexpected(BadCheckpoint("is past the call at which the input log has it time out"));
   }
@@ -127,9 +135,44 @@ Result<> CommandAttempt::LogTimeout(const CommandOutcome& outcome) {
   if (!is_timeout_open_) return {};
   const bool is_stopped = outcome.ending == Ending::kTimedOut;
   const TimeoutMark own = {.slices = is_stopped ? outcome.calls : abi::kNoLimit, .stops_at_next = is_stopped};
-  const std::optional<TimeoutMark> logged = TRY(host_.log().NextTimeout([&] { return std::optional(own); }));
-  if (logged ? logged->slices == own.slices : !is_stopped) return {};
+  TRY(FollowTimeout(own));
+  if (IsDecided(logged_) ? logged_.slices == own.slices : !is_stopped) return {};
+  TRY(host_.log().Commit());  // If text of later calls has been shown, the next attempt stops after those.
   return Fail(ErrorKind::kUnavailable, "the input log does not have task {} stopped where it was", id_.ToString());
+}
+
+// Takes the marks that the log has, and then logs its `own`, as far as those allow.
+Result<> CommandAttempt::FollowTimeout(std::optional<TimeoutMark> own) {
+  const auto decide = [&]() -> std::optional<TimeoutMark> {
+    if (!own || (!own->stops_at_next && own->slices <= logged_.slices)) return std::nullopt;
+    return TimeoutMark{.slices = std::max(own->slices, logged_.slices), .stops_at_next = own->stops_at_next};
+  };
+  while (!IsDecided(logged_)) {
+    const std::optional<TimeoutMark> mark = TRY(host_.log().NextTimeout(decide));
+    if (!mark) break;
+    logged_ = *mark;
+  }
+  return {};
+}
+
+// Once the log has that it is not timed out sooner, every attempt prints just that.
+Result<ViewOfTest> CommandAttempt::View(std::optional<std::uint64_t> is_paused_at, const TestLook& look) {
+  UnfinishedFiles files(test_, files_, blobs_, step_ != nullptr ? step_->earlier_text : EarlierText());
+  if (step_ != nullptr) files.KeepToText();
+  ViewOfTest view = TRY(files.View(look));
+  if (!is_timeout_open_ || !NeedsCommit(look, view)) return view;
+  if (is_paused_at) TRY(FollowTimeout(TimeoutMark{.slices = *is_paused_at}));
+  if (!is_paused_at || (logged_.stops_at_next && logged_.slices < *is_paused_at)) {
+    return Fail(ErrorKind::kUnavailable, "it may be timed out sooner");
+  }
+  TRY(host_.log().Commit());
+  return view;
+}
+
+Error CommandAttempt::Part(const std::stop_token& stop) {
+  window_->Answer(std::bind_front(&CommandAttempt::View, this, std::nullopt));
+  Sleep(kLongestWaitToBeStopped, stop);
+  return {ErrorKind::kUnavailable, "it was stopped for a cancel that did not come about", ErrorCode::kGaveWay};
 }
 
 Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
@@ -188,12 +231,21 @@ Result<> CommandAttempt::Observe(const CommandUsage& usage) {
   return MakeRoom();
 }
 
+bool CommandAttempt::WantsPause() {
+  return IsCheckpointDue() || host_.IsParked() || (window_ != nullptr && window_->is_asked());
+}
+
 Result<> CommandAttempt::WhilePaused(PausedCommand& command) {
-  const auto save_if_due = [&] {
+  const auto serve = [&] {
+    if (window_ != nullptr && window_->is_asked()) {
+      // Its kernel hands over its files only as it ends.
+      const bool has_more = step_ == nullptr && !host_.IsParked();
+      is_parting_ |= window_->Answer(std::bind_front(&CommandAttempt::View, this, command.calls()), has_more);
+    }
     return IsCheckpointDue() ? checkpoints_->Take(command, files_, transcriber_) : Result<>();
   };
-  TRY(save_if_due());
-  return host_.IsParked() ? host_.AwaitSlot(save_if_due) : Result<>();
+  TRY(serve());
+  return host_.IsParked() ? host_.AwaitSlot(serve) : Result<>();
 }
 
 }  // namespace tine

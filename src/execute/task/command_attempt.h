@@ -36,7 +36,13 @@ class CommandAttempt final : private CommandHost {
   // If the test has a `timeout`. Each follows the log, or adds to it.
   Result<> PlanTimeout(CommandSpec& spec);
   Result<> LogTimeout(const CommandOutcome& outcome);
+  Result<> FollowTimeout(std::optional<TimeoutMark> own);
   Result<TaskResult> Conclude(const CommandOutcome& outcome);
+
+  // If it `is_paused_at` that count of calls, it goes on afterwards.
+  Result<ViewOfTest> View(std::optional<std::uint64_t> is_paused_at, const TestLook& look);
+  // Once it has been stopped for a parting look, which is to have its files. It then has no result.
+  Error Part(const std::stop_token& stop);
 
   Result<> ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) override;
   std::array<std::uint8_t, 32> DrawEntropy() override;
@@ -45,7 +51,8 @@ class CommandAttempt final : private CommandHost {
   Result<> AddToOutput(ByteView bytes) override;
   Result<> Observe(const CommandUsage& usage) override;
   LongFiles* long_files() override { return &long_files_; }
-  bool WantsPause() override { return IsCheckpointDue() || host_.IsParked(); }
+  bool WantsPause() override;
+  bool WantsEnd() const override { return is_parting_; }
   Result<> WhilePaused(PausedCommand& command) override;
   bool IsCheckpointDue() { return checkpoints_ != nullptr && checkpoints_->IsDue(usage_); }
 
@@ -63,7 +70,10 @@ class CommandAttempt final : private CommandHost {
   std::shared_ptr<const Bytes> kernel_;
   std::optional<FilesImage> files_image_;  // It comes after those of the list.
   std::shared_ptr<ImageMemory> files_memory_;
-  bool is_timeout_open_ = false;  // The log does not yet say whether it is stopped.
+  TimeoutMark logged_;            // The latest.
+  bool is_timeout_open_ = false;  // As it began, the log did not say whether it is stopped.
+  TestWindow* const window_ = host_.test_window();
+  bool is_parting_ = false;
   std::string passed_names_;
   bool has_met_seed_ = false;
   DraftFile* output_ = nullptr;

@@ -13,12 +13,14 @@
 #include "execute/task/child_hint.h"
 #include "execute/task/event.h"
 #include "execute/task/join.h"
+#include "execute/task/test_view.h"
 #include "execute/tool/exchange.h"
 #include "execute/tool/listed_tools.h"
 
 namespace tine {
 
 class CheckpointKeeper;
+class TestWindow;
 
 // How far a task has got in its chain.
 struct LogCursor {
@@ -64,6 +66,8 @@ class TaskLog {
   // The chain's next entry, if that is a mark. If it has no more, and may have, whatever `decide` gives is appended.
   using DecideTimeout = std::function<Result<std::optional<TimeoutMark>>()>;
   virtual Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) = 0;
+  // Only for a chain of its own: see runs/run/cancellations.h. Nothing, if that is empty.
+  virtual Result<std::optional<Cancellation>> ReadCancellation() { return std::nullopt; }
   // Called before anything that depends on the entries leaves the attempt. Returns once they are safe; kUnavailable if
   // another attempt appended first, in which case this one must start again. Free if there is nothing new.
   virtual Result<> Commit() = 0;
@@ -159,6 +163,11 @@ class TaskHost : public BlobSource {
   virtual Result<std::optional<std::string>> FindTool(const std::string& name) { return ListedTools().Find(name); }
 
   virtual TaskLog& log() = 0;
+
+  // For a test of a list, before it runs. If there is one, that makes its result.
+  virtual Result<std::optional<Cancellation>> FindCancellation() { return std::nullopt; }
+  // Null, if nobody can look at the task while it runs.
+  virtual TestWindow* test_window() { return nullptr; }
 
   // Asked once, as the attempt begins. Without one it takes no checkpoints.
   virtual CheckpointKeeper* checkpoint_keeper() { return nullptr; }

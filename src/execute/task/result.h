@@ -42,8 +42,9 @@ struct TestEnd {
   bool is_waived = false;               // See waivers.h.
   bool is_repeat = false;               // It has several seeds, and nothing that they could have changed.
   bool is_command = false;
+  bool is_cancelled = false;  // See cancelled_test.h.
   TINE_FIELDS(timed_out, cpu_time)
-  TINE_ADDED_FIELDS(is_waived, is_repeat, is_command)
+  TINE_ADDED_FIELDS(is_waived, is_repeat, is_command, is_cancelled)
 };
 
 struct Step {

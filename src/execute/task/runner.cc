@@ -1,5 +1,6 @@
 #include "execute/task/runner.h"
 
+#include "execute/task/cancelled_test.h"
 #include "execute/task/command_runner.h"
 #include "execute/task/program_runner.h"
 
@@ -14,6 +15,9 @@ class ListRunner final : public Runner {
   Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
                          const Resumption* from) override {
     last_ = &commands_;
+    if (const std::optional<Cancellation> cancellation = TRY(host.FindCancellation())) {
+      return ResultOfCancelledTest(context_, task.id(), *cancellation, host);
+    }
     if (!TRY(commands_.CanRun(task, host))) {
       if (!program_) program_ = TRY(ProgramRunner::Create(context_));
       last_ = program_.get();

@@ -1,5 +1,6 @@
 #include "execute/task/test_part.h"
 
+#include "execute/task/cancelled_test.h"
 #include "execute/task/coverage_report.h"
 #include "execute/task/join_reports.h"
 #include "execute/task/line_search.h"
@@ -167,7 +168,8 @@ std::size_t TestPart::CountUnwaivedFailures(ByteView reports) const {
   std::size_t count = 0;
   VisitReports(reports, abi::JoinReport::kFailed, [&](std::uint64_t index, ByteView reason) {
     const ListedTest& test = list_->tests[index];
-    count += FindWaiver(list_->setups[test.setup].waivers, test.name, AsText(reason)) == nullptr ? 1 : 0;
+    const bool is_waived = FindWaiver(list_->setups[test.setup].waivers, test.name, AsText(reason)) != nullptr;
+    count += is_waived && !AsText(reason).starts_with(kCancelledBy) ? 0 : 1;
   });
   return count;
 }

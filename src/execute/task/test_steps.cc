@@ -6,6 +6,7 @@
 #include "execute/task/command_attempt.h"
 #include "execute/task/command_line.h"
 #include "execute/task/task_fault.h"
+#include "execute/task/unfinished_files.h"
 
 namespace tine {
 namespace {
@@ -207,15 +208,19 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
 
 Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before, PassedFiles earlier,
                                                        std::chrono::nanoseconds spent) try {
+  EarlierText earlier_text = TextOfBefore(before);
   for (const abi::Stream stream : {kStdout, kStderr}) {
     const OutputFile text = TRY(files_.SealWithMaker(TestText::ScratchFileOf(stream)));
+    earlier_text[LogOf(stream)].push_back(text.contents);
     lines_[LogOf(stream)] += TRY(CountLines(text, blobs_));
     if (RivalIn(earlier.files, folder_.PathOf(LogOf(stream))) == nullptr) {
       earlier.files[folder_.PathOf(LogOf(stream))] = text;
       abi::PassedName{kDated, folder_.PathOf(LogOf(stream)), abi::PassedName::kNext}.AppendTo(earlier.names);
     }
   }
-  const StepRecord after = TRY(Run({.name = "after", .earlier = earlier, .spent = spent}, *test_.setup().after));
+  const StepRecord after =
+      TRY(Run({.name = "after", .earlier = earlier, .spent = spent, .earlier_text = std::move(earlier_text)},
+              *test_.setup().after));
   for (const abi::Stream stream : {kStdout, kStderr}) {
     DraftFile* text = TRY(files_.Make(TestText::ScratchFileOf(stream), /*size=*/0));
     TRY(AppendPart(*text, {blobs_.task(), TextOf(after, stream)}, blobs_));

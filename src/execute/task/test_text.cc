@@ -29,6 +29,10 @@ std::string TestText::DescribeLimit() {
                      kMostBytes >> 30);
 }
 
+std::string TestText::DescribeGap(std::uint64_t size_bytes) {
+  return fmt::format("\n[tine: {} bytes of this test's text are left out here]\n", size_bytes);
+}
+
 Result<std::vector<std::pair<std::string, std::string>>> TestText::MakeOutputs() {
   std::vector<std::pair<std::string, std::string>> moved;
   for (const abi::Stream stream : {kStdout, kStderr}) {
@@ -57,8 +61,7 @@ Result<> TestText::CutMiddles() {
 Result<> TestText::CutMiddle(const std::string& log) {
   const std::uint64_t size = TRY(files_.Size(log)).value_or(0);
   if (size <= kBytesKeptAtStart + kBytesKeptAtEnd) return {};
-  std::string end = fmt::format("\n[tine: {} bytes of this test's text are left out here]\n",
-                                size - kBytesKeptAtStart - kBytesKeptAtEnd);
+  std::string end = DescribeGap(size - kBytesKeptAtStart - kBytesKeptAtEnd);
   for (std::uint64_t offset = size - kBytesKeptAtEnd; offset < size;) {
     const Blob some = TRY(files_.ReadSome(log, offset));
     end += AsText(some.bytes());

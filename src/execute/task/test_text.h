@@ -19,6 +19,8 @@ class TestText {
   Result<> Add(abi::Stream stream, ByteView text);
   Result<bool> IsTooLong();
   static std::string DescribeLimit();
+  // What stands in a log for bytes that are left out.
+  static std::string DescribeGap(std::uint64_t size_bytes);
 
   // Makes them the outputs kStdoutLog and kStderrLog. If the test has made a file of either name, that gets another,
   // and the result has both names.

@@ -33,6 +33,13 @@ std::span<const LogEntry> InputLog::Chain(const TaskId& task) const {
   return found->second.entries;
 }
 
+std::vector<TaskId> InputLog::ListChains() const {
+  std::vector<TaskId> tasks;
+  tasks.reserve(chains_.size());
+  for (const auto& [task, chain] : chains_) tasks.push_back(task);
+  return tasks;
+}
+
 bool InputLog::Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) {
   const auto found = chains_.find(task);
   const Hash current = found == chains_.end() ? Hash() : found->second.head;

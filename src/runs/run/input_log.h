@@ -23,7 +23,8 @@ struct LogRequest {
     kUseTool,
     kTimeout,
     kClock,
-    kLast = kClock
+    kCancel,  // See cancellations.h.
+    kLast = kCancel
   };
   Kind kind = Kind::kNow;
   std::string name;          // kReadLive.
@@ -59,6 +60,7 @@ Hash ExtendChain(Hash head, std::span<const LogEntry> entries);
 class InputLog {
  public:
   std::span<const LogEntry> Chain(const TaskId& task) const;
+  std::vector<TaskId> ListChains() const;
   // Compare and set: false, and no change, unless `head` is the hash of the task's chain. Repeating the latest append
   // is true and changes nothing, so that a request whose reply was lost can be sent again.
   [[nodiscard]] bool Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries);

@@ -66,7 +66,8 @@ struct RunSpec {
   std::optional<std::uint64_t>
       trail_bytes;  // The most that its Trail may take. By default, its processor time decides.
   std::optional<Excerpt> excerpt;
-  bool verify = false;  // It has an answer only if a replay on other nodes gives the same.
+  bool verify = false;              // It has an answer only if a replay on other nodes gives the same.
+  std::uint32_t most_failures = 0;  // Unless it is 0, a list's run is aborted once so many of its tests have failed.
 
   // These only label it, for reports.
   std::string night;
@@ -83,7 +84,7 @@ struct RunSpec {
 
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
-  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups, provenance, labels, baseline, has_waivers)
+  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups, provenance, labels, baseline, has_waivers, most_failures)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

@@ -149,6 +149,12 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
     }
   }
 
+  for (const auto& [name, file] : salvage.files_of_unfinished) {
+    if (file.contents.size > room_bytes || RivalIn(files, name) != nullptr) continue;
+    room_bytes -= file.contents.size;
+    files[name] = file;
+  }
+
   RunRecord record = TRY(published.SoFar(StatusAfter(why), why.message));
   TRY(SaveOutputs(files, salvage.packed, *salvage.blobs, sink, record));
   record.failed_leftover_count = failed_count;

@@ -30,6 +30,7 @@ struct Salvage {
 
   std::vector<Child> ended;  // Of two that have a file of one name, the first keeps it.
   std::vector<Leftover> unfinished;
+  std::map<std::string, OutputFile> files_of_unfinished;  // What tests that were running had written.
   std::unique_ptr<BlobSource> blobs;
   PackedFiles packed;
   std::optional<std::uint64_t> most_text_bytes;  // A child that has more keeps only its files.

@@ -1,5 +1,6 @@
 #include "runs/run/task_log.h"
 
+#include "runs/run/cancellations.h"
 #include "runs/run/clock_entries.h"
 #include "runs/run/tool_entries.h"
 
@@ -80,6 +81,12 @@ class ChainLog : public TaskLog {
     if (peeked_->request.kind != LogRequest::Kind::kTimeout) return std::nullopt;
     const LogEntry mark = *TRY(PassNext());
     return TimeoutMark{.slices = mark.request.offset, .stops_at_next = mark.value.time != 0ns};
+  }
+
+  Result<std::optional<Cancellation>> ReadCancellation() final {
+    const std::optional<LogEntry> entry = TRY(PassNext());
+    if (!entry) return std::nullopt;
+    return TRY(CancellationIn(*entry));
   }
 
   Result<LogCursor> Tell() final {

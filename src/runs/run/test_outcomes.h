@@ -7,7 +7,8 @@
 namespace tine {
 
 struct TestOutcome {
-  // A run that is going on tells only of the tests that its root has joined, which it does in their order.
+  // A run that is going on tells only of the tests that its root has joined, which it does in their order. One that was
+  // cancelled is kUnfinished, with a reason.
   enum class Verdict : std::uint8_t { kUnfinished, kPassed, kFailed, kTimeout };
 
   Verdict verdict = Verdict::kUnfinished;

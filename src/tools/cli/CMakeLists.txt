@@ -18,6 +18,7 @@ add_executable(tine
   folder_changes.cc
   folder_delivery.cc
   folder_plan.cc
+  going_run.cc
   history_command.cc
   image_command.cc
   inspect_commands.cc
@@ -47,6 +48,7 @@ add_executable(tine
   saved_run_commands.cc
   signal_commands.cc
   stepper.cc
+  test_follower.cc
   tests_command.cc
   unlike_seeds.cc
   user_commands.cc

@@ -6,6 +6,7 @@
 #include "execute/task/test_list.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
+#include "tools/cli/going_run.h"
 #include "tools/cli/open_past.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/output_files.h"
@@ -138,7 +139,8 @@ Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession 
 
 Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gdb_arguments) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
-  const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
+  const std::unique_ptr<SavedRun> saved =
+      TRY(OpenRunOfTask(*service, TRY(ResolveRun(*service, flags.run)), flags.task));
   Console console;
   const GdbSession session = {
       .target = TRY(FindTarget(*saved, flags, console)),

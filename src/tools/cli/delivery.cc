@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/quoted.h"
+#include "execute/task/cancelled_test.h"
 #include "tools/cli/cause_text.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/out_folder.h"
@@ -75,7 +76,9 @@ void SaySummary(const RunTests& run, const std::string& cluster, Console& consol
 // Whether it failed in a way that no summary of its tests tells.
 bool NeedsCause(const Manifest& manifest, const RunTests& run) {
   const RunStatus status = manifest.record.status;
-  const auto tells = [](const TestCase& test) { return test.failure && !test.task.is_root(); };
+  const auto tells = [](const TestCase& test) {
+    return (test.failure || test.reason().starts_with(kCancelledBy)) && !test.task.is_root();
+  };
   return IsAnswer(status) && status != RunStatus::kOk &&
          !(manifest.spec.job.tests && std::ranges::any_of(run.tests, tells));
 }

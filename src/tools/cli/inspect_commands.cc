@@ -3,6 +3,7 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
+#include "tools/cli/going_run.h"
 #include "tools/cli/incomplete_answer.h"
 #include "tools/cli/memory_text.h"
 #include "tools/cli/open_past.h"
@@ -209,7 +210,7 @@ Result<ExitCode> DiffSteps(SavedRun& first, SavedRun& second, const Flags& flags
 
 Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
   const std::unique_ptr<SavedRun> second =
-      TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
+      TRY(OpenRunOfTask(service, TRY(ResolveRun(service, flags.other_run)), flags.task, &first));
   const ExitCode code =
       TRY(flags.task ? DiffTasks(first, *second, flags, console) : DiffSteps(first, *second, flags, console));
   if (code != ExitCode::kFailed) return code;
@@ -231,7 +232,8 @@ void AddInspectCommands(CommandLine& command_line) {
   const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
     CLI::App& command = command_line.Add(command_line.root(), name, description, [flags, action]() -> Result<ExitCode> {
       const std::unique_ptr<RunService> service = TRY(OpenService(flags->cluster));
-      const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags->run))));
+      const std::unique_ptr<SavedRun> saved =
+          TRY(OpenRunOfTask(*service, TRY(ResolveRun(*service, flags->run)), flags->task));
       Console console;
       const ExitCode code = TRY(action(*service, *saved, *flags, console));
       TRY(console.status());

@@ -82,6 +82,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   std::optional<ListFile> list;
   if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
   if (list && list->HasCommands()) TRY(saved_runs.CheckRunsCommands());
+  if (const Result<> can = flags.most_failures > 0 ? saved_runs.CheckRunsCommands() : Result<>(); !can) {
+    return Fail(can.error().kind, "--max-failures needs the level that commands do: {}", can.error().message);
+  }
   Job job;
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
   if (list) std::ranges::transform(list->sources, std::back_inserter(job.source_paths_), &ListFile::Source::path);
@@ -95,6 +98,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.priority = flags.priority;
   spec.trail_bytes = flags.trail_bytes;
   spec.verify = flags.verify;
+  spec.most_failures = flags.most_failures;
   spec.job.arguments = flags.arguments;
   spec.job.environment = TRY(ParseVariables(flags.environment));
   spec.job.seed = flags.seed ? *flags.seed : FreshSeed();

@@ -33,6 +33,7 @@ struct JobFlags {
   std::optional<std::string> baseline;  // A run or a night.
   std::int32_t priority = 0;
   std::optional<double> timeout_seconds;
+  std::uint32_t most_failures = 0;
   bool verify = false;
   std::optional<std::uint64_t> trail_bytes;
   std::optional<std::uint64_t> stack_bytes;

@@ -219,6 +219,12 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("--timeout", job.timeout_seconds, "Abort the run if it takes longer")
       ->type_name("SECONDS")
       ->check(CheckTimeout);
+  // It spares the cluster a night of tests that all fail alike; there is no gain to measure. It is off because a night
+  // is for finding every failure. Give it in a gate before a merge. See journal/live-tests.md.
+  command.add_option("--max-failures", job.most_failures, "Abort the run once this many of its tests have failed")
+      ->type_name("N")
+      ->check(CLI::Range(1U, 1'000'000'000U).description(""))
+      ->needs("--tests");
   AddSizeOption(command, "--stack", job.stack_bytes, "Each task's stack, such as 64M; by default 8M");
   // It catches a bit that flips in a running task, which nothing else can. It is off because it doubles the processor
   // time, and each pass has half of the nodes. Give it for sign-off runs, and on hosts without ECC memory. See

@@ -8,7 +8,9 @@
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/delivery.h"
+#include "tools/cli/going_run.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/test_follower.h"
 #include "tools/replay/checkpoint_cache.h"
 #include "tools/replay/saved_run.h"
 #include "tools/report/json.h"
@@ -25,6 +27,9 @@ struct Flags {
   std::string run;
   std::string night;
   std::string task = "0";
+  std::optional<std::string> test;  // To cancel.
+  std::optional<std::string> file;
+  bool follow = false;
   bool json = false;
 };
 
@@ -48,32 +53,6 @@ Result<> ReadRecord(RunService& service, const Flags& flags,
   }
 }
 
-// For a list's run that is going on.
-Result<> ReadTextOfEndedTest(RunService& service, const Manifest& manifest, BlobSource& blobs, const TaskId& task,
-                             const TextVisitor& visit) {
-  const std::string run = ToString(manifest.id);
-  const TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
-  if (task.number() >= list.tests.size()) {
-    return Fail(ErrorKind::kNotFound, "run {0} has no test {1}; `tine tests {0}` lists those it has", run,
-                task.ToString());
-  }
-  const std::string name = Quoted(list.tests[task.number()].name);
-  const std::optional<TestLogs> logs = TRY(service.FetchTestLogs(manifest, task.number()));
-  if (!logs && TRY(HasTextOf(task, manifest.record, blobs))) {
-    return Fail(ErrorKind::kUnavailable,
-                "test {} has ended, but the run's new lead has yet to find its text, or to make it again; try again",
-                name);
-  }
-  if (!logs) {
-    return Fail(ErrorKind::kBadInput,
-                "test {} has not ended; its text can be read once `tine tests {}` gives its verdict", name, run);
-  }
-  for (const auto& [stream, file] : {std::pair(kStdout, logs->stdout_text), std::pair(kStderr, logs->stderr_text)}) {
-    TRY(FileReader(blobs, file).ForEachChunk([&](ByteView text) { return visit(task, stream, text); }));
-  }
-  return {};
-}
-
 // A cluster reads only that test's part of the record. False, having printed nothing, unless the run is a long list
 // whose tests have all been joined, and the word is one of them.
 Result<bool> PrintTestOfLongList(RunService& service, RunId run, const std::string& word, Console& console) {
@@ -93,15 +72,30 @@ Result<bool> PrintTestOfLongList(RunService& service, RunId run, const std::stri
   return true;
 }
 
+Result<> PrintTest(RunService& service, const Manifest& manifest, const Flags& flags, Console& console) {
+  const TestInList test = TRY(FindListedTest(service, manifest, flags.task));
+  return TestFollower(service, test, {flags.file, flags.follow, flags.json}, console).Print(manifest);
+}
+
 Result<> Logs(RunService& service, const Flags& flags, Console& console) {
+  if (flags.file || flags.follow || flags.json) {
+    return PrintTest(service, TRY(service.Describe(TRY(ResolveRun(service, flags.run)))), flags, console);
+  }
   if (!flags.cluster.empty() && flags.task != "0" &&
       TRY(PrintTestOfLongList(service, TRY(ResolveRun(service, flags.run)), flags.task, console))) {
     return {};
   }
   TextPosition printed;  // Of the wanted text.
-  return ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
+  std::optional<Manifest> of_test;
+  const auto read = [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
     const TaskId wanted = TRY(FindTask(manifest, blobs, flags.task));
-    if (IsFinished(manifest.record.status) && !TRY(HasTextOf(wanted, manifest.record, blobs))) {
+    const bool is_finished = IsFinished(manifest.record.status);
+    const bool is_missing = is_finished && !TRY(HasTextOf(wanted, manifest.record, blobs));
+    if (manifest.spec.job.tests && wanted.depth() == 1 && (!is_finished || is_missing)) {
+      of_test = manifest;
+      return {};
+    }
+    if (is_missing) {
       return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
                   ToString(manifest.id), flags.task);
     }
@@ -113,9 +107,6 @@ Result<> Logs(RunService& service, const Flags& flags, Console& console) {
       if (skipped < text.size()) console.Print(stream, AsText(text.subspan(skipped)));
       return console.status();
     };
-    if (manifest.spec.job.tests && wanted.depth() == 1 && !IsFinished(manifest.record.status)) {
-      return ReadTextOfEndedTest(service, manifest, blobs, wanted, print);
-    }
     TRY(ReadTextOfTask(manifest, blobs, wanted, print));
     if (printed[kStdout] + printed[kStderr] == 0 && !TRY(HasTextOf(wanted, manifest.record, blobs))) {
       return Fail(ErrorKind::kBadInput,
@@ -124,7 +115,9 @@ Result<> Logs(RunService& service, const Flags& flags, Console& console) {
                   ToString(manifest.id), flags.task);
     }
     return wanted.is_root() ? SayWhatIsUnfinished(manifest.record, blobs, console) : Result<>();
-  });
+  };
+  TRY(ReadRecord(service, flags, read));
+  return of_test ? PrintTest(service, *of_test, flags, console) : Result<>();
 }
 
 Result<> Steps(RunService& service, const Flags& flags, Console& console) {
@@ -156,8 +149,21 @@ Result<> ShowProfile(RunService& service, const Flags& flags, Console& console) 
   return {};
 }
 
+Result<> CancelOneTest(RunService& service, const Flags& flags, Console& console) {
+  const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
+  const TestInList test = TRY(FindListedTest(service, manifest, *flags.test));
+  const bool is_cancelled = TRY(CancelTest(service, manifest.id, test));
+  if (flags.json) {
+    console.Print(kStdout, Dump({{"run", ToString(manifest.id)}, {"name", test.name}, {"cancelled", is_cancelled}}));
+  } else if (!is_cancelled) {
+    console.Say(fmt::format("tine: test {} had ended, and keeps its verdict", Quoted(test.name)));
+  }
+  return {};
+}
+
 Result<> Cancel(RunService& service, const Flags& flags, Console& console) {
   TRY(CheckRunOrNight(flags.run, flags.night));
+  if (flags.test) return CancelOneTest(service, flags, console);
   if (flags.night.empty()) return service.Cancel(TRY(ResolveRun(service, flags.run)));
   std::vector<RunSummary> runs = TRY(ResolveNight(service, flags.night));
   std::erase_if(runs, [](const RunSummary& run) { return IsFinished(run.status); });
@@ -206,6 +212,13 @@ void AddSavedRunCommands(CommandLine& command_line) {
   CLI::App& logs = add("logs", "Print the text that a run has so far", Logs);
   AddRunArgument(logs, flags->run);
   logs.add_option("--task", flags->task, "Only that task's, with what it joined")->type_name("NAME|ID");
+  logs.add_flag("-f,--follow", flags->follow, "For a test of a list: go on printing until it has ended")
+      ->needs("--task");
+  logs.add_option("--file", flags->file, "For a test of a list: this file of its own, in place of its text")
+      ->type_name("NAME")
+      ->needs("--task");
+  logs.add_flag("--json", flags->json, "For a test of a list: one JSON object a line, for each piece of text")
+      ->needs("--task");
 
   CLI::App& steps = add("steps", "List a run's joins, in program order", Steps);
   AddRunArgument(steps, flags->run);
@@ -215,7 +228,12 @@ void AddSavedRunCommands(CommandLine& command_line) {
   AddRunArgument(profile, flags->run);
   profile.add_flag("--json", flags->json, "As one JSON object");
 
-  AddRunOrNight(add("cancel", "Abort a run, unless it has finished", Cancel), flags->run, flags->night);
+  CLI::App& cancel = add("cancel", "Abort a run, or stop one of its tests, unless that has finished", Cancel);
+  AddRunOrNight(cancel, flags->run, flags->night);
+  cancel.add_option("--task", flags->test, "Only this test of its list; the others go on")
+      ->type_name("NAME|ID")
+      ->excludes("--night");
+  cancel.add_flag("--json", flags->json, "Say whether the test was cancelled, as one JSON object")->needs("--task");
   AddRunArgument(add("rm", "Cancel a run, and put it in the cluster's bin; with no cluster, delete it", Remove),
                  flags->run);
 }

@@ -14,6 +14,7 @@
 #include "runs/run/run_id.h"
 #include "tools/client/attendant.h"
 #include "tools/client/cluster_link.h"
+#include "tools/client/lead_requests.h"
 #include "tools/client/stand_in.h"
 
 namespace tine {
@@ -29,7 +30,6 @@ constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
 constexpr auto kSettlingPatience = 3s;
 constexpr auto kLeadPatience = 3s;
-constexpr auto kTestLogsPatience = 20s;
 // Without etcd a lookup takes seconds, and tells nothing new.
 constexpr auto kBetweenLookups = 10s;
 // By how much the time that reads have lost to failed tries may outgrow all other time.
@@ -344,20 +344,16 @@ class ClusterService : public RunService {
     }
   }
 
-  // The lead goes on copying a long text after a request has timed out.
   Result<std::optional<TestLogs>> FetchTestLogs(const Manifest& manifest, std::uint32_t number) override {
     if (manifest.record.status == RunStatus::kQueued) return std::nullopt;
     TRY(Recollect(manifest.id));
-    for (const Deadline give_up = After(kTestLogsPatience);;) {
-      Result<ShowTest::Reply> logs = link_.Ask(latest_.lead.node, ShowTest{manifest.id, number});
-      if (logs || logs.error().kind == ErrorKind::kBadInput) return logs;
-      std::this_thread::sleep_for(kLongestPause);
-      latest_ = TRY(Find(manifest.id));
-      if (latest_.stage != RunStage::kOpen || latest_.epoch != manifest.epoch || Passed(give_up)) {
-        return Fail(ErrorKind::kUnavailable, "run {} cannot show that test's text yet ({}); try again",
-                    ToString(manifest.id), logs.error().message);
-      }
-    }
+    return FetchLogsFromLead(link_, latest_, number,
+                             [&]() -> Result<RunEntry> { return latest_ = TRY(Find(manifest.id)); });
+  }
+
+  Result<TestReply> AskOfTest(const Manifest& manifest, const TestRequest& request) override {
+    TRY(Recollect(manifest.id));
+    return AskLeadOfTest(link_, latest_, request);
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {

@@ -5,13 +5,16 @@
 #include "base/threads.h"
 #include "cluster/config/config.h"
 #include "compute/engine/child_states.h"
+#include "compute/engine/running_tests.h"
 #include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/record_builder.h"
 #include "runs/run/run_id.h"
 #include "runs/run/salvage_room.h"
 #include "tools/client/lone_node.h"
 #include "tools/client/long_files.h"
+#include "tools/client/test_requests.h"
 
 namespace tine {
 namespace {
@@ -41,7 +44,10 @@ class Supervisor {
         run_(run),
         start_(start),
         published_(run, home.vault()) {}
-  ~Supervisor() { node_.progress().Close(); }
+  ~Supervisor() {
+    node_.progress().Close();
+    requests_.RemoveAll();
+  }
 
   // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
   Result<RunRecord> Compute(const HostFile& host_file, World& world, const std::stop_token& stop) {
@@ -79,6 +85,7 @@ class Supervisor {
   Result<RunRecord> Salvage(const Error& why) {
     TRY(published_.state());
     tine::Salvage salvage = run_.Gather({});
+    TRY(tests_.AddTo(salvage));
     salvage.packed = node_.checkpoints().Finish();
     node_.progress().AddPacksTo(salvage.packed);
     for (const tine::Salvage::Child& child : salvage.ended) long_files_.Add(child.files);
@@ -131,6 +138,18 @@ class Supervisor {
       std::this_thread::sleep_for(LastReport::kPollInterval);
       last_report_ = engine_.PrepareForAbort(manifest_.id, /*is_first=*/false);
     }
+    tests_.TakePartingLooks({});
+  }
+
+  RunningTests::Hooks HooksForTests() {
+    const auto look = [this](std::span<const NodeId> /*nodes*/, std::optional<std::uint32_t> only, const TestLook& at) {
+      return engine_.LookAtTests(manifest_.id, only, at);
+    };
+    // A run whose host dies is not taken up again, so the log need be no safer than its verdicts.
+    const auto log = [this](const TaskId& chain, const std::optional<LogEntry>& entry) {
+      return entry ? node_.BeginChain(chain, *entry) : Result<>();
+    };
+    return {.look = look, .log = log, .read_log = std::bind_front(&LoneNode::SaveLogOfTest, &node_)};
   }
 
   void Publish(const Transcript& addition) {
@@ -153,7 +172,9 @@ class Supervisor {
     TRY(CheckIsWanted(host_file, stop));
     const Progress progress = run_.progress();
     host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried, progress.left});
+    TRY(tests_.CheckFailures());
     ServeLogsRequest(host_file, stop);
+    requests_.Serve(std::bind_front(&RunningTests::Serve, &tests_));
     const Result<> saved = SaveIfDue(host_file, stop);
     return saved || saved.error().kind != ErrorKind::kCancelled ? saved : CheckIsWanted(host_file, stop);
   }
@@ -238,6 +259,8 @@ class Supervisor {
   Clock::time_point next_save_ = start_ + 200ms;
   Clock::time_point next_look_ = next_save_;
   TestLogCopier test_logs_{run_, home_.vault()};
+  RunningTests tests_{run_, manifest_.spec, HooksForTests()};
+  const TestRequests requests_{home_, manifest_.id};
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;
   LastReport last_report_;
@@ -258,10 +281,13 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   const RunSpec& spec = manifest.spec;
   std::optional<GivenLog> given_log;
   if (spec.given_log) given_log = TRY(GivenLog::Load(home.vault(), *spec.given_log));
+  const std::vector<std::uint32_t> cancelled =
+      given_log ? ListCancelledTests(*given_log) : std::vector<std::uint32_t>();
   LoneNode node(home, world, std::move(given_log), TRY(ListedTools::FromEnvironment()), std::move(mirrors));
   const std::unique_ptr<Engine> engine = Engine::Start(TRY(EngineOptions(home, limits)), node, /*transport=*/nullptr);
   const std::unique_ptr<LedRun> run = TRY(engine->Lead(
       {.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job, .name = spec.name}));
+  run->RestoreCancelled(cancelled);
 
   Supervisor supervisor(home, manifest, node, *engine, *run, start);
   Result<RunRecord> record = supervisor.Compute(host_file, world, stop);

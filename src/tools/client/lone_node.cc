@@ -1,5 +1,7 @@
 #include "tools/client/lone_node.h"
 
+#include "runs/run/cancellations.h"
+
 namespace tine {
 
 Result<Blob> LoneNode::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) { return vault_.Get({hash}); }
@@ -18,6 +20,11 @@ Result<std::unique_ptr<TaskLog>> LoneNode::OpenLog(const RunTicket& /*ticket*/, 
 Result<FileRef> LoneNode::SaveLog() {
   const std::lock_guard lock(mutex_);
   return recorded_.Save(vault_);
+}
+
+Result<Bytes> LoneNode::SaveLogOfTest(std::uint32_t test) {
+  const std::lock_guard lock(mutex_);
+  return tine::SaveLogOfTest(recorded_, test);
 }
 
 Result<std::vector<LogEntry>> LoneNode::Read(const TaskId& task) {

@@ -42,6 +42,9 @@ class LoneNode : public RunServices, private LogStore {
 
   // Puts what has been recorded so far in the vault.
   Result<FileRef> SaveLog();
+  // See RunningTests::Hooks.
+  Result<> BeginChain(const TaskId& chain, const LogEntry& entry) { return Append(chain, Hash(), {&entry, 1}); }
+  Result<Bytes> SaveLogOfTest(std::uint32_t test);
 
  private:
   Result<std::vector<LogEntry>> Read(const TaskId& task) override;

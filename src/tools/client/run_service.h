@@ -10,6 +10,7 @@
 #include "runs/run/run_id.h"
 #include "runs/run/task_log.h"
 #include "runs/run/test_logs.h"
+#include "runs/run/test_request.h"
 
 namespace tine {
 
@@ -86,6 +87,10 @@ class RunService {
   // For a list's run that was going on when it was described: has the text of test 0.`number` put where OpenBlobs
   // reads. Nothing, if that test has not ended. kUnavailable if the run has since ended, or changed its lead.
   virtual Result<std::optional<TestLogs>> FetchTestLogs(const Manifest& manifest, std::uint32_t number) = 0;
+  // Likewise for such a run. kUnavailable is worth another try, with the run described afresh.
+  virtual Result<TestReply> AskOfTest(const Manifest& /*manifest*/, const TestRequest& /*request*/) {
+    return Fail(ErrorKind::kBadInput, "these runs can only be read");
+  }
   // A large job is left out of a cluster's manifests, so that an answer needs no file but its own.
   virtual Result<JobSpec> JobOf(const Manifest& manifest) { return manifest.spec.job; }
   // Reads the files of a manifest that Wait or Describe gave, but for its trail. It must not outlive the service.

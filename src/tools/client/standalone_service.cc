@@ -15,6 +15,7 @@
 #include "tools/client/interruption.h"
 #include "tools/client/local_world.h"
 #include "tools/client/orphaned_run.h"
+#include "tools/client/test_requests.h"
 
 namespace tine {
 namespace {
@@ -150,6 +151,12 @@ class StandaloneService : public RunService {
     }
     return Fail(ErrorKind::kUnavailable, "the process that hosts run {} does not answer; resume it, or try again",
                 ToString(manifest.id));
+  }
+
+  Result<TestReply> AskOfTest(const Manifest& manifest, const TestRequest& request) override {
+    if (RunService* nodes = NodesOf(manifest)) return nodes->AskOfTest(manifest, request);
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, manifest.id));
+    return TestRequests(*home_, manifest.id).Ask(request, [&] { return host_file && host_file->host_is_alive(); });
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {

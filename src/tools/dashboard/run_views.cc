@@ -92,6 +92,13 @@ Result<bool> AddTextOfEndedTest(RunService& service, const TaskId& task, const s
   return true;
 }
 
+// The ends of its logs, if it is running.
+std::optional<ViewOfTest> LookAtRunningTest(RunService& service, const Manifest& manifest, const TaskId& task) {
+  if (manifest.record.status != RunStatus::kRunning) return std::nullopt;
+  const TestLook look{.kind = TestLook::Kind::kEnds, .most_bytes = 2 * kMostTextBytes};
+  return service.AskOfTest(manifest, {.number = task.number(), .look = look}).value_or(TestReply()).view;
+}
+
 // Those of `tine replay`, `debug` and `logs` that would not refuse the task. None, until the run has ended.
 Result<Json> VerbsForAnyTask(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
   const RunRecord& record = manifest.record;
@@ -161,12 +168,29 @@ Json LogsOfTest(const RunRecord& record, const ListedTest& test, const TestSetup
   return logs;
 }
 
+// Its text comes first.
+Json LogsOfView(const ViewOfTest& view) {
+  Json logs = Json::array();
+  const auto add = [&](const std::string& name) {
+    const auto log = view.files.find(name);
+    if (log == view.files.end() || log->second.file_bytes == 0) return;
+    logs.push_back(LogJson(name, AsText(log->second.bytes), log->second.file_bytes));
+  };
+  for (const char* name : {kStdoutLog, kStderrLog}) add(name);
+  for (const auto& [name, log] : view.files) {
+    if (name != kStdoutLog && name != kStderrLog) add(name);
+  }
+  return logs;
+}
+
 Result<Json> LogsOf(RunService& service, Manifest& manifest, const TaskId& task, BlobSource& blobs) {
   if (manifest.spec.job.tests && task.depth() == 1) {
     const TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
     if (task.number() >= list.tests.size()) return Json::array();
     const ListedTest& test = list.tests[task.number()];
-    if (!IsFinished(manifest.record.status)) TRY(AddTextOfEndedTest(service, task, test.name, manifest));
+    if (!IsFinished(manifest.record.status) && !TRY(AddTextOfEndedTest(service, task, test.name, manifest))) {
+      return LogsOfView(LookAtRunningTest(service, manifest, task).value_or(ViewOfTest()));
+    }
     return LogsOfTest(manifest.record, test, list.setups[test.setup], blobs);
   }
   TRY(CheckSize(manifest.record.text_spans, "logs"));
@@ -283,6 +307,13 @@ Result<Json> TextView(RunService& service, RunId run, const TaskId& task) {
       const bool is_pending = is_going && !TRY(AddTextOfEndedTest(service, task, name, manifest));
       Json view = TRY(EndOfLogs(manifest.record, name, *blobs));
       view["is_pending"] = is_pending;
+      if (const auto running = is_pending ? LookAtRunningTest(service, manifest, task) : std::nullopt) {
+        for (const Json& log : LogsOfView(*running)) {
+          if (log["name"] != kStdoutLog && log["name"] != kStderrLog) continue;
+          view["text"] = view["text"].get<std::string>() + log["text"].get<std::string>();
+          view["whole"] = view["whole"] && log["whole"];
+        }
+      }
       return view;
     }
   }
@@ -315,7 +346,13 @@ Result<Json> TestView(RunService& service, RunId run, const TaskId& task) {
   view["new"] = test->is_new();
   view["verbs"] = TRY(VerbsFor(manifest, task, *blobs));
   const bool is_listed = manifest.spec.job.tests && task.depth() == 1;
-  if (!IsFinished(manifest.record.status) && is_listed && !test->is_pending) view["verbs"].push_back("logs");
+  const bool is_within_reach = is_listed && test->verdict() != TestVerdict::kWaiting;
+  view["can_replay"] = IsFinished(manifest.record.status) || (is_within_reach && !test->is_pending);
+  if (!IsFinished(manifest.record.status) && is_listed) {
+    if (is_within_reach && !test->is_command) view["verbs"].push_back("debug");
+    view["verbs"].push_back("logs");
+    if (test->is_pending) view["verbs"].push_back("cancel");
+  }
   const Result<Json> logs = LogsOf(service, manifest, task, *blobs);
   view["logs"] = logs ? *logs : Json::array({{{"name", "text"}, {"error", logs.error().message}}});
   return view;

@@ -1,6 +1,7 @@
 #include "tools/replay/altered_log.h"
 
 #include "execute/task/task_fault.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/task_log.h"
 
 namespace tine {
@@ -63,12 +64,15 @@ std::unique_ptr<TaskLog> AlteredLog(const TaskId& task, const SavedRun& saved, c
                                     std::function<bool()> is_altered) {
   std::optional<std::chrono::nanoseconds> spare_time;
   if (!ReadsClock(given.ChainOf(task))) spare_time = saved.manifest().spec.submit_time;
-  const auto at_end = [is_altered, was_aborted = saved.manifest().record.status ==
-                                                 RunStatus::kAborted](std::string_view asked_for) {
-    if (!was_aborted || is_altered()) return;
-    throw TaskFault{
-        .reason = fmt::format("the run was aborted, and its log ends here, where the task asks for {}", asked_for),
-        .signal = SIGKILL};
+  const char* why = saved.manifest().record.status == RunStatus::kAborted ? "the run was aborted" : nullptr;
+  if (saved.is_going()) why = "the test has not ended";
+  if (!task.is_root() && given.chains().contains(CancellationChainOf(task.AncestorAt(1).number()))) {
+    why = "the test was cancelled";
+  }
+  const auto at_end = [is_altered, why](std::string_view asked_for) {
+    if (why == nullptr || is_altered()) return;
+    throw TaskFault{.reason = fmt::format("{}, and its log ends here, where the task asks for {}", why, asked_for),
+                    .signal = SIGKILL};
   };
   return std::make_unique<Altered>(ReplayingLog(task, given, at_end), spare_time, std::move(is_altered));
 }

@@ -1,5 +1,6 @@
 #include "tools/replay/past_host.h"
 
+#include "runs/run/cancellations.h"
 #include "runs/run/task_log.h"
 #include "tools/replay/altered_log.h"
 
@@ -55,6 +56,11 @@ Result<> PastHost::Grant(std::uint32_t first_child, std::uint32_t index, Range g
 
 Result<std::optional<Range>> PastHost::AwaitGrant(std::uint64_t wanted_bytes) {
   return TRY(past_.executions.GrantTo(task_, grants_taken_++, wanted_bytes, caller_));
+}
+
+Result<std::optional<Cancellation>> PastHost::FindCancellation() {
+  if (!caller_.is_execution || task_.depth() != 1) return std::nullopt;
+  return ReplayingLog(CancellationChainOf(task_.number()), past_.log)->ReadCancellation();
 }
 
 Result<> PastHost::Witness(TaskEvent event) {

@@ -34,6 +34,9 @@ class PastHost final : public TaskHost {
   Result<std::optional<Range>> AwaitGrant(std::uint64_t wanted_bytes) override;
   Result<> Witness(TaskEvent event) override;
 
+  // Only an execution goes by it. A debugger wants the test itself.
+  Result<std::optional<Cancellation>> FindCancellation() override;
+
   TaskLog& log() override { return *log_; }
   void set_log(std::unique_ptr<TaskLog> log) { log_ = std::move(log); }
   void Publish(Transcript /*addition*/) override {}

@@ -31,6 +31,14 @@ Result<std::unique_ptr<SavedRun>> SavedRun::OpenWithoutSteps(RunService& service
   return saved;
 }
 
+Result<std::unique_ptr<SavedRun>> SavedRun::OpenGoing(Manifest manifest, std::shared_ptr<BlobSource> files,
+                                                      const SavedRun* neighbour) {
+  auto mutex = neighbour != nullptr ? neighbour->mutex_ : std::make_shared<std::mutex>();
+  std::unique_ptr<SavedRun> saved(new SavedRun(std::move(manifest), std::move(mutex), files, files));
+  saved->is_going_ = true;
+  return saved;
+}
+
 Result<> SavedRun::LoadSteps(std::optional<std::uint64_t> memory_bytes) {
   constexpr std::uint64_t kBytesPerStep = 256;  // With its place in both indexes.
   if (steps_.size() == step_count_) return {};

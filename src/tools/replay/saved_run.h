@@ -22,6 +22,10 @@ class SavedRun : public BlobSource {
   // CheckHasStep know of any.
   static Result<std::unique_ptr<SavedRun>> OpenWithoutSteps(RunService& service, RunId run,
                                                             const SavedRun* neighbour = nullptr);
+  // For a run that is going on. `manifest` is what it would be if the run were aborted now, and `files` has its files.
+  static Result<std::unique_ptr<SavedRun>> OpenGoing(Manifest manifest, std::shared_ptr<BlobSource> files,
+                                                     const SavedRun* neighbour = nullptr);
+  bool is_going() const { return is_going_; }
   // kAbort if they would leave nothing of that much memory.
   Result<> LoadSteps(std::optional<std::uint64_t> memory_bytes = {});
 
@@ -85,6 +89,7 @@ class SavedRun : public BlobSource {
   Source files_;
   Source trail_;
   std::optional<RunId> excerpt_;
+  bool is_going_ = false;
   StepNumber step_count_ = 0;
   std::vector<Step> steps_;
   std::unordered_map<TaskId, StepNumber> step_of_;

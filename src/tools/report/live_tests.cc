@@ -21,7 +21,8 @@ void AddStates(std::vector<ChildState> states, bool is_list, TestCases& tests) {
     if (!test->is_pending) continue;
     test->is_pending = !state.has_ended;
     test->running_for = state.has_ended ? std::nullopt : std::optional(state.time.value_or(0s));
-    if (state.has_ended) test->cpu_time = state.time;
+    if (state.is_cancelled) test->error = std::exchange(state.failure, std::nullopt);
+    if (state.has_ended && !state.is_cancelled) test->cpu_time = state.time;
     test->SetFailure(std::move(state.failure));
     test->is_reason_partial = test->failure && !is_list;
     test->timed_out = state.timed_out;
@@ -35,6 +36,7 @@ void HoldBack(std::span<const std::uint32_t> unsaved, TestCases& tests) {
     test.is_pending = true;
     test.running_for = std::exchange(test.cpu_time, std::nullopt).value_or(0s);
     test.SetFailure(std::nullopt);
+    test.error.reset();
   }
 }
 

@@ -67,6 +67,9 @@ Result<std::optional<std::uint64_t>> TimeOfEarlyError(SavedRun& saved, const Tas
   const RunRecord& record = saved.manifest().record;
   std::optional<std::string> reason;
   if (const std::optional<StepNumber> step = saved.StepOf(task)) reason = TRY(saved.StepAt(*step)).failure;
+  if (const std::optional<Leftover> unjoined = reason ? std::nullopt : TRY(FindUnjoined(record, task, saved))) {
+    if (unjoined->verdict == Leftover::Verdict::kFailed) reason = unjoined->reason;
+  }
   if (task.is_root() && record.status == RunStatus::kFailed) reason = record.cause.reason;
   if (!reason || TRY(HasOwnClock(saved, task))) return std::nullopt;
   const Result<RtlDesign> design = ReadDesign(timeline.program().elf());

@@ -35,7 +35,7 @@ export function showTrouble(message, asOf) {
 
 // Calls `show` with each new answer, until that returns true or `signal` is aborted. A slow server is asked less often,
 // and none is asked for a tab that nobody can see. `showUnknown` is called when the last answer has gone stale.
-export async function poll(path, signal, show, showUnknown) {
+export async function poll(path, signal, show, showUnknown, shortestPause = SHORTEST_PAUSE_MS) {
   let [last, answered, hasFailed] = [];
   const doubt = (message) => {
     if (signal.aborted) return;
@@ -56,7 +56,7 @@ export async function poll(path, signal, show, showUnknown) {
       hasFailed = true;
       doubt(error.message);
     }
-    await pause(Math.min(Math.max(SHORTEST_PAUSE_MS, 4 * (performance.now() - start)), 10 * SHORTEST_PAUSE_MS));
+    await pause(Math.min(Math.max(shortestPause, 4 * (performance.now() - start)), 10 * SHORTEST_PAUSE_MS));
   }
 }
 

@@ -105,7 +105,7 @@ function outcome(run, tests, pick, nameOf) {
 
 function whyNoText({is_end, is_pending}) {
   if (!is_end) return 'None of its text has reached the root.';
-  return is_pending ? 'Its text can be read once it has ended.' : 'The run has no text of it.';
+  return is_pending ? 'It has printed nothing so far, or is not running.' : 'The run has no text of it.';
 }
 
 class TaskCard {

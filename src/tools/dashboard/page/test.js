@@ -2,6 +2,7 @@
 
 import {poll} from './api.js';
 import {bytes, duration, moment} from './format.js';
+import {BETWEEN_LOOKS_MS, keepPlaceInLog, renewer} from './live_test.js';
 import {badge, command, fill, h, runLink} from './parts.js';
 import {WaveCard} from './wave_card.js';
 import {whyCard} from './why_card.js';
@@ -24,9 +25,9 @@ function heading(test) {
 }
 
 function outcome(test) {
-  const end = test.verdict === 'unfinished' ? '' : ' --end'; // It may have none.
-  const forms = [['debug', end], ['replay', ''], ['logs', '']].filter(([verb]) => test.verbs.includes(verb));
-  const hasEnded = !['running', 'waiting', 'unfinished'].includes(test.verdict); // Or its rerun might never end.
+  const hasEnded = !['running', 'waiting', 'unfinished'].includes(test.verdict); // Or its replay or rerun might never end.
+  const all = [['debug', hasEnded ? ' --end' : ''], ['replay', ''], ['logs', test.verbs.includes('cancel') ? ' --follow' : ''], ['cancel', '']];
+  const forms = all.filter(([verb]) => test.verbs.includes(verb));
   if (test.seed !== null && hasEnded) forms.unshift(['rerun', '']); // Only a listed test has a seed.
   return h(
     `section.card.toned.${test.verdict}`,
@@ -46,16 +47,24 @@ function logsCard({logs, reason, verbs, has_run_ended}) {
     fill(body, log.error ? h('p.faint', log.error) : h('div.text.end', h('pre', log.text)));
   };
   const tabs = logs.map((log) => h('button.mono', {onclick: () => show(log)}, log.name));
-  fill(body, h('p.faint', has_run_ended || verbs.includes('logs') ? 'The run has no text of it.' : 'None of its text has come yet.'));
+  fill(body, h('p.faint', has_run_ended || (verbs.includes('logs') && !verbs.includes('cancel')) ? 'The run has no text of it.' : 'None of its text has come yet.'));
   if (logs.length > 0) show(logs.find((log) => reason?.includes(log.name)) ?? logs[0]);
   return h('section.card', {id: 'log'}, h('div.row', h('h2', 'Log'), size, tabs), body);
 }
 
 export function showTest(main, signal, run, task = '0') {
   fill(main, h('p.faint', `Looking for task ${task} of run ${run}.`));
+  const renew = renewer(main);
   poll(`test/${run}/${task}`, signal, (test) => {
     document.title = `${test.name} - Tine`;
-    fill(main, h('div', heading(test)), outcome(test), whyCard(test, signal), logsCard(test), new WaveCard(test, signal).element);
+    const cards = [
+      [[test.verdict, test.new, test.cpu_seconds], () => h('div', heading(test))],
+      [[test.verdict, test.verbs], () => outcome(test)],
+      [[test.verdict, test.has_run_ended], () => whyCard(test, signal)],
+      [[test.logs, test.verbs], () => logsCard(test), keepPlaceInLog],
+      [[test.can_replay], () => new WaveCard(test, signal).element],
+    ];
+    renew(cards);
     return test.has_run_ended;
-  });
+  }, null, BETWEEN_LOOKS_MS);
 }

@@ -37,9 +37,9 @@ export class WaveCard {
     this.#search.onkeydown = ({key}) => void (key === 'Enter' && this.#add(this.#data.search(this.#search.value).slice(0, 1)));
     this.#time.onchange = () => this.#time.reportValidity() && this.#goTo(BigInt(this.#time.value.replace(/\D/g, '')));
     const unit = h('label', {title: 'Count time in evaluations of the model'}, this.#evaluations, ' each evaluation');
-    const title = h('div.row', h('h2', 'Waveform'), this.#note, test.has_run_ended && unit);
+    const title = h('div.row', h('h2', 'Waveform'), this.#note, test.can_replay && unit);
     this.element = h('section.card', {id: 'wave', onkeydown: (event) => this.#press(event)}, title, this.#body);
-    if (!test.has_run_ended) fill(this.#body, h('p.faint', 'It can be made once the run has ended.'));
+    if (!test.can_replay) fill(this.#body, h('p.faint', `It can be made once the ${test.verbs.includes('cancel') ? 'test' : 'run'} has ended.`));
     else if (test.verdict === 'failed' || test.verdict === 'timeout') this.#load();
     else fill(this.#body, h('div', h('button', {onclick: () => this.#load()}, 'Replay its last cycles')));
   }

@@ -1,0 +1,51 @@
+// The part of Computation that serves requests about single tests.
+#include "cluster/node/computation_tests.h"
+
+#include "cluster/node/computation.h"
+#include "compute/engine/child_states.h"
+
+namespace tine {
+
+ViewsOfTests LookAtTestsOn(Peers& peers, RunId run, std::span<const NodeId> nodes, std::optional<std::uint32_t> only,
+                           const TestLook& look) {
+  const auto size_of = [](const ViewOfTest& view) {
+    std::uint64_t size_bytes = 0;
+    for (const auto& [name, part] : view.files) size_bytes += part.file_bytes;
+    return size_bytes;
+  };
+  ViewsOfTests all;
+  for (Result<ViewsOfTests>& views : Errand(peers).AskAll(nodes, LookAtTests{run, only, look})) {
+    if (!views) continue;
+    // Of a test and its backup, the one that has got further.
+    for (auto& [test, view] : *views) {
+      if (!all.contains(test) || size_of(all[test]) < size_of(view)) all[test] = std::move(view);
+    }
+  }
+  return all;
+}
+
+RunningTests::Hooks Computation::HooksForTests() {
+  return {.look = std::bind_front(LookAtTestsOn, std::ref(catalog_.peers), id_),
+          .log = std::bind_front(&LeadLog::BeginChain, log_.get()),
+          .read_log = std::bind_front(&LeadLog::SaveLogOfTest, log_.get()),
+          .was_joined = [this](std::uint32_t test) {
+            return boost::icl::contains(engine::IndexesOf(published_.JoinedWithFiles()), test) ||
+                   boost::icl::contains(progress_.saved_children(), test);
+          }};
+}
+
+Result<TestReply> Computation::Serve(const TestRequest& request) {
+  const RunEntry known = entry();
+  if (known.level < kLevelOfCommands) {
+    return Fail(ErrorKind::kBadInput, ErrorCode::kUnknownRequest,
+                "that needs a run that was submitted at level {}; upgrade every node, and run `tine cluster "
+                "finish-upgrade`",
+                std::to_underlying(kLevelOfCommands));
+  }
+  const bool has_ended = known.verification && known.verification->first_answer;
+  if (has_ended && request.kind == TestRequest::Kind::kCancel) return TestReply();
+  if (is_only_for_abort_) return Fail(ErrorKind::kUnavailable, "the run is being aborted");
+  return tests_.Serve(request);
+}
+
+}  // namespace tine

@@ -1,0 +1,54 @@
+// The parts of Driver and Attempt that are for looking at a running test, and for cancelling it.
+
+#include "compute/engine/attempt.h"
+#include "compute/engine/driver.h"
+#include "runs/run/cancellations.h"
+
+namespace tine::engine {
+
+ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, const TestLook& look) {
+  constexpr std::uint64_t kMostBytes = 96 << 20;
+  std::vector<std::pair<std::shared_ptr<Attempt>, std::shared_ptr<TestWindow::Question>>> asked;
+  std::unique_lock lock(mutex_);
+  for (const auto& [serial, attempt] : attempts_) {
+    const auto& [its_run, task, its_serial] = attempt->id();
+    if (its_run != run || !attempt->can_be_looked_at() || only.value_or(task.number()) != task.number()) continue;
+    asked.emplace_back(attempt, nullptr);
+  }
+  lock.unlock();
+  TestLook each = look;
+  each.most_bytes = std::min(look.most_bytes, kMostBytes / std::max<std::size_t>(asked.size(), 1));
+  for (auto& [attempt, question] : asked) question = attempt->test_window()->Ask(each);
+  const auto give_up = std::chrono::steady_clock::now() + PatienceWith(look);
+  ViewsOfTests views;
+  for (const auto& [attempt, question] : asked) {
+    if (std::optional<ViewOfTest> view = attempt->test_window()->Await(question, give_up)) {
+      views.emplace(attempt->id().task.number(), *std::move(view));
+    }
+  }
+  return views;
+}
+
+bool Attempt::SleepAtJoin() {
+  constexpr std::chrono::milliseconds kBetweenLooks{250};
+  if (!is_at_test()) return sleeper_.Sleep(stop_.get_token());
+  do {
+    window_.AnswerAtJoin();
+    if (sleeper_.Sleep(stop_.get_token(), kBetweenLooks)) return true;
+  } while (!stop_.stop_requested());
+  return false;
+}
+
+// See schedule/cancelled_tests.cc.
+Result<std::optional<Cancellation>> Attempt::FindCancellation() {
+  if (!is_at_test() || start_.spec.heap_grants.empty()) return std::nullopt;
+  const auto ticket = driver_.Tell([&](schedule::Scheduler& scheduler) { return scheduler.ticket(id().run); });
+  if (!ticket) return Fail(ErrorKind::kCancelled, "the attempt has been stopped");
+  const std::unique_ptr<TaskLog> chain = TRY(driver_.services().OpenLog(
+      *ticket, CancellationChainOf(id().task.number()), std::bind_front(&Attempt::FindLead, this), stop_.get_token()));
+  std::optional<Cancellation> cancellation = TRY(chain->ReadCancellation());
+  if (!cancellation) return Fail(ErrorKind::kUnavailable, "its cancel has not been logged");
+  return cancellation;
+}
+
+}  // namespace tine::engine

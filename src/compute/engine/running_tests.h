@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/mutex.h"
+#include "compute/engine/engine.h"
+#include "runs/run/input_log.h"
+#include "runs/run/run_spec.h"
+#include "runs/run/test_request.h"
+
+namespace tine {
+
+// What the lead of a list's run does about single tests, with or without a cluster. See journal/live-tests.md.
+// Thread-safe.
+class RunningTests {
+ public:
+  // The rest of the lead.
+  struct Hooks {
+    // Engine::LookAtTests, on all those nodes at once. One that does not answer shows nothing.
+    std::function<ViewsOfTests(std::span<const NodeId>, std::optional<std::uint32_t> only, const TestLook&)> look;
+    // Begins a chain of the input log with that entry, if there is one; and then waits until the chain is safe.
+    std::function<Result<>(const TaskId& chain, const std::optional<LogEntry>&)> log;
+    std::function<Result<Bytes>(std::uint32_t test)> read_log;  // SaveLogOfTest.
+    // Whether an earlier lead has joined it.
+    std::function<bool(std::uint32_t test)> was_joined = [](std::uint32_t /*test*/) { return false; };
+  };
+
+  RunningTests(LedRun& run, const RunSpec& spec, Hooks hooks);
+
+  Result<TestReply> Serve(const TestRequest& request);
+
+  // Fails, with the reason to abort the run, once RunSpec::most_failures tests have failed and others have yet to end.
+  // It may be called as often as one likes, by one thread.
+  Result<> CheckFailures();
+
+  // For a run that is about to be aborted, while the tests on those nodes still run.
+  void TakePartingLooks(std::span<const NodeId> nodes);
+  // The same in two steps, for a lead that has no RunningTests yet.
+  static TestLook PartingLook(std::uint64_t running_tasks);
+  void KeepParting(ViewsOfTests views);
+  // Adds what those have shown to its unfinished tests.
+  Result<> AddTo(Salvage& salvage);
+
+ private:
+  std::optional<ViewOfTest> Look(std::uint32_t test, const TestLook& look);
+  Result<bool> Cancel(std::uint32_t test, const std::string& user);
+
+  LedRun& run_;
+  const std::uint32_t test_count_;
+  const std::uint32_t most_failures_;
+  const bool has_given_log_;
+  const Hooks hooks_;
+  std::chrono::steady_clock::time_point next_count_;
+
+  Mutex mutex_;  // Never held while a hook is called.
+  bool is_cancelling_ GUARDED_BY(mutex_) = false;
+  ViewsOfTests parting_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine

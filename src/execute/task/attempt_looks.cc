@@ -1,0 +1,39 @@
+// What an attempt at a test shows of itself while it runs.
+#include "execute/task/attempt.h"
+#include "execute/task/test_window.h"
+#include "execute/task/unfinished_files.h"
+
+namespace tine {
+
+void Attempt::OpenWindow() {
+  window_ = test_.is_test() ? host_.test_window() : nullptr;
+  if (window_ != nullptr) window_->set_viewer_at_join(std::bind_front(&Attempt::View, this));
+}
+
+bool Attempt::IsLookedAt() const { return window_ != nullptr && window_->is_asked() && !rollback_.is_active(); }
+
+void Attempt::AnswerLooks() {
+  if (IsLookedAt()) window_->Answer(std::bind_front(&Attempt::View, this));
+}
+
+Result<Stop> Attempt::AnswerLooks(Stop stop) {
+  if (!IsLookedAt() || !stage_.sandbox->CanSaveProcessor(stop)) return stop;
+  AnswerLooks();
+  // It has read the task's memory, and so may have mapped the very block that was missed.
+  return std::holds_alternative<PageFault>(stop) ? stage_.sandbox->Continue() : std::move(stop);
+}
+
+// Once the log has all that the text rests on, and that no timeout comes before it, every attempt prints just that.
+Result<ViewOfTest> Attempt::View(const TestLook& look) {
+  OutboxContents outbox;
+  if (is_outbox_open_) TRY(outbox.Read(guest_));
+  UnfinishedFiles files(test_, files_, stage_.blobs, TextOfBefore(TRY(LoadBefore(files_, stage_.blobs))));
+  TRY(files.AddOutbox(outbox));
+  ViewOfTest view = TRY(files.View(look));
+  if (!NeedsCommit(look, view)) return view;
+  TRY(timeout_.BeforeCheckpoint());
+  TRY(host_.log().Commit());
+  return view;
+}
+
+}  // namespace tine

@@ -1,0 +1,181 @@
+#include "execute/task/unfinished_files.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/glob.h"
+#include "base/relative_name.h"
+#include "execute/task/command_line.h"
+
+namespace tine {
+namespace {
+
+using enum abi::OutboxRecord::Kind;
+
+constexpr std::size_t kMostLogs = 64;
+constexpr std::size_t kMostOtherFiles = 256;
+
+bool IsText(const std::string& name) { return name == kStdoutLog || name == kStderrLog; }
+
+// A file or a folder of the test's own that has such a name is given another only when the test ends.
+bool HasNameOfText(const std::string& name) { return IsText(name.substr(0, name.find('/'))); }
+
+}  // namespace
+
+bool ViewOfTest::Valid() const {
+  return files.empty() || (CheckTestName(test) && std::ranges::all_of(files | std::views::keys, IsPlainRelativeName));
+}
+
+// What a parting look shows is never printed again.
+bool NeedsCommit(const TestLook& look, const ViewOfTest& view) {
+  const auto has_bytes = [](const ViewOfTest::Part& part) { return !part.bytes.empty(); };
+  return look.kind != TestLook::Kind::kParting && std::ranges::any_of(view.files | std::views::values, has_bytes);
+}
+
+EarlierText TextOfBefore(const std::optional<StepRecord>& before) {
+  if (!before) return {};
+  return {{kStdoutLog, {before->stdout_text}}, {kStderrLog, {before->stderr_text}}};
+}
+
+Result<> UnfinishedFiles::AddOutbox(const OutboxContents& outbox) {
+  changes_ = outbox.file_changes();
+  for (const auto& [stream, bytes] : outbox.texts()) {
+    const std::string_view name = LogOf(stream) == kStdoutLog ? "/stdout.log" : "/stderr.log";
+    const std::optional<Piece> text = TRY(OpenOwn(std::string(name)));
+    changes_.push_back({kWrite, name, text ? text->size : 0, bytes});
+  }
+  return {};
+}
+
+Result<ViewOfTest> UnfinishedFiles::View(const TestLook& look) {
+  ViewOfTest view{.test = test_.name()};
+  for (const auto& [name, offset] : look.offsets) {
+    const std::optional<File> file = TRY(Open(name));
+    if (file) view.files[name] = {SizeOf(*file), TRY(Read(*file, offset, look.most_bytes / look.offsets.size()))};
+  }
+  if (look.kind == TestLook::Kind::kOnward) return view;
+
+  // Each log has an equal share of what the shorter ones have left.
+  std::uint64_t room_bytes = look.most_bytes;
+  const auto logs = TRY(List(/*logs=*/true));
+  for (std::size_t left = logs.size(); const auto& [name, file] : logs) {
+    const std::uint64_t size = SizeOf(file);
+    const std::uint64_t share = std::min(size, room_bytes / left--);
+    room_bytes -= share;
+    view.files[name] = {size, TRY(look.kind == TestLook::Kind::kEnds ? Read(file, size - share, share)
+                                                                     : ReadWithoutMiddle(file, share))};
+  }
+  if (look.kind == TestLook::Kind::kEnds) return view;
+  for (const auto& [name, file] : TRY(List(/*logs=*/false))) {
+    const std::uint64_t size = SizeOf(file);
+    if (size > room_bytes) break;
+    room_bytes -= size;
+    view.files[name] = {size, TRY(Read(file, 0, size))};
+  }
+  return view;
+}
+
+std::uint64_t UnfinishedFiles::SizeOf(const File& file) {
+  std::uint64_t size = 0;
+  for (const Piece& piece : file) size += piece.size;
+  return size;
+}
+
+Result<Bytes> UnfinishedFiles::Read(const File& file, std::uint64_t offset, std::uint64_t most_bytes) {
+  Bytes bytes;
+  for (const Piece& piece : file) {
+    const std::uint64_t start = std::min(offset, piece.size);
+    offset -= start;
+    const std::uint64_t size = std::min(piece.size - start, most_bytes - bytes.size());
+    if (size > 0) Append(bytes, TRY(piece.read(start, size)));
+  }
+  return bytes;
+}
+
+Result<Bytes> UnfinishedFiles::ReadWithoutMiddle(const File& file, std::uint64_t most_bytes) {
+  const std::uint64_t size = SizeOf(file);
+  if (size <= most_bytes) return Read(file, 0, size);
+  const std::uint64_t end_bytes = most_bytes / 2;
+  Bytes bytes = TRY(Read(file, 0, most_bytes - end_bytes));
+  Append(bytes, AsBytes(TestText::DescribeGap(size - most_bytes)));
+  Append(bytes, TRY(Read(file, size - end_bytes, end_bytes)));
+  return bytes;
+}
+
+Result<std::optional<UnfinishedFiles::File>> UnfinishedFiles::Open(const std::string& name) {
+  if (!IsText(name)) {
+    if (has_only_text_ || !IsPlainRelativeName(name) || HasNameOfText(name)) return std::nullopt;
+    return TRY(OpenOwn(name)).transform([](Piece piece) { return File{std::move(piece)}; });
+  }
+  File parts;
+  if (const auto earlier = earlier_.find(name); earlier != earlier_.end()) {
+    for (const FileRef& part : earlier->second) {
+      parts.push_back({part.size, [this, part](std::uint64_t offset, std::uint64_t size) {
+                         return FileReader(blobs_, part, blobs_.task()).ReadRange(offset, size);
+                       }});
+    }
+  }
+  if (std::optional<Piece> own = TRY(OpenOwn("/" + name))) parts.push_back(*std::move(own));
+  // As TestSteps joins them: each starts on a line of its own.
+  File file;
+  for (Piece& part : parts) {
+    if (part.size == 0) continue;
+    if (!file.empty() && TRY(Read(file, SizeOf(file) - 1, 1)) != Bytes{'\n'}) {
+      file.push_back({1, [](std::uint64_t /*offset*/, std::uint64_t /*size*/) { return Bytes{'\n'}; }});
+    }
+    file.push_back(std::move(part));
+  }
+  return file;
+}
+
+Result<std::optional<UnfinishedFiles::Piece>> UnfinishedFiles::OpenOwn(const std::string& name) {
+  std::optional<std::uint64_t> size = TRY(files_.Size(name));
+  for (const auto& [kind, changed, offset, data] : changes_) {
+    if (changed != name || offset > DraftFile::kMostBytes) continue;
+    size = kind == kResize ? offset : std::max(size.value_or(0), offset + data.size());
+  }
+  if (!size) return std::nullopt;
+  return Piece{*size, std::bind_front(&UnfinishedFiles::ReadOwn, this, name)};
+}
+
+Result<Bytes> UnfinishedFiles::ReadOwn(const std::string& name, std::uint64_t offset, std::uint64_t size) {
+  Bytes bytes;
+  while (bytes.size() < size) {
+    const Blob some = TRY(files_.ReadSome(name, offset + bytes.size()));
+    if (some.bytes().empty()) break;
+    Append(bytes, some.bytes());
+  }
+  bytes.resize(size);
+  for (const auto& [kind, changed, at, data] : changes_) {
+    if (changed != name || at >= offset + size) continue;
+    const MutableByteView rest = MutableByteView(bytes).subspan(at - std::min(at, offset));
+    if (kind == kResize) {
+      std::ranges::fill(rest, 0);
+    } else if (const std::uint64_t skipped = offset - std::min(at, offset); skipped < data.size()) {
+      std::ranges::copy(data.subspan(skipped, std::min(data.size() - skipped, rest.size())), rest.begin());
+    }
+  }
+  return bytes;
+}
+
+Result<std::vector<std::pair<std::string, UnfinishedFiles::File>>> UnfinishedFiles::List(bool logs) {
+  const std::vector<std::string> globs = LogGlobsOf(test_, /*prefix=*/"");
+  std::set<std::string> names;
+  for (std::string& name : TRY(files_.Names())) names.insert(std::move(name));
+  for (const OutboxContents::FileChange& change : changes_) names.emplace(change.name);
+  std::erase_if(names, [&](const std::string& name) {
+    const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
+    return HasNameOfText(name) || (name.ends_with(".log") || std::ranges::any_of(globs, matches)) != logs;
+  });
+  std::vector<std::string> ordered(names.begin(), names.end());
+  if (logs) ordered.insert(ordered.begin(), {kStdoutLog, kStderrLog});
+  std::vector<std::pair<std::string, File>> found;
+  for (const std::string& name : ordered) {
+    if (found.size() == (logs ? kMostLogs : kMostOtherFiles)) break;
+    if (std::optional<File> file = TRY(Open(name))) found.emplace_back(name, *std::move(file));
+  }
+  std::ranges::stable_sort(found, {}, [](const auto& one) { return SizeOf(one.second); });
+  return found;
+}
+
+}  // namespace tine

@@ -1,0 +1,54 @@
+#include "runs/run/cancellations.h"
+
+#include <ranges>
+
+#include "data/store/memory_blobs.h"
+
+namespace tine {
+namespace {
+
+std::vector<std::uint32_t> CancelledAmong(const auto& chains) {
+  std::vector<std::uint32_t> tests;
+  for (const TaskId& task : chains) {
+    if (task.empty() || task.depth() != 2) continue;
+    if (const std::uint32_t test = task.Parent().number(); task == CancellationChainOf(test)) tests.push_back(test);
+  }
+  return tests;
+}
+
+}  // namespace
+
+LogEntry EntryOf(const Cancellation& cancellation) {
+  return {{.kind = LogRequest::Kind::kCancel}, {.bytes = Encode(cancellation)}};
+}
+
+Result<Cancellation> CancellationIn(const LogEntry& entry) {
+  const bool is_one = entry.request.kind == LogRequest::Kind::kCancel && entry.value.bytes;
+  return Decode<Cancellation>(is_one ? ByteView(*entry.value.bytes) : ByteView(), "cancellation of a test");
+}
+
+std::vector<std::uint32_t> ListCancelledTests(const InputLog& log) { return CancelledAmong(log.ListChains()); }
+
+std::vector<std::uint32_t> ListCancelledTests(const GivenLog& log) {
+  return CancelledAmong(log.chains() | std::views::keys);
+}
+
+Result<Bytes> SaveLogOfTest(const InputLog& log, std::uint32_t test) {
+  constexpr std::uint64_t kMostBytes = 48 << 20;
+  const TaskId top = TaskId::Root().Child(test);
+  InputLog part;
+  std::uint64_t size_bytes = 0;
+  for (const TaskId& task : log.ListChains()) {
+    if (!task.is_root() && !top.Contains(task)) continue;
+    for (const LogEntry& entry : log.Chain(task)) size_bytes += Encode(entry).size();
+    if (size_bytes > kMostBytes) {
+      return Fail(ErrorKind::kBadInput,
+                  "that test has logged over {} MiB, so it can be looked at only once its run ends", kMostBytes >> 20);
+    }
+    std::ignore = part.Append(task, Hash(), log.Chain(task));
+  }
+  MemoryBlobs blobs;
+  return FileReader(blobs, TRY(part.Save(blobs))).ReadAll();
+}
+
+}  // namespace tine
