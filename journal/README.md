@@ -40,6 +40,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 
 - [A list of tests inside a run](lists.md)
 - [A test's timeout](timeouts.md)
+- [Reading, debugging and cancelling a running test](live-tests.md)
 - [Seeing simulated time](simulated-time.md)
 - [One boot for all tests](branching.md)
 - [Summing coverage](coverage.md)

@@ -938,3 +938,9 @@ These two are no fault tests, and have had no second reader:
 |---|---|
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `rerun` and `why` too | The page offers them now. Each must give its documented exit code and its words. The test showed that the page offered a rerun of a test that had not ended, and `why` while the run went on; it no longer does |
 | The flow `terminal.py` restores SIGINT's default action in its child | The native run, which is the oracle, hung whenever the suite ran in the background, which ignores that signal. Our first guess, a race with the shell's `exec`, was wrong |
+
+With [running tests that can be read](live-tests.md):
+
+| Change | Why |
+|---|---|
+| `test_an_ended_tests_text_can_be_read_while_others_run` expects the running test's text, in place of the refusal "has not ended" | That is the new behaviour. The refusal of a test that does not exist is as it was |

@@ -1,6 +1,6 @@
 # H700: a rerun that hangs is neither timed out nor aborted
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a second reader of [the changed tests](../changed-tests.md), who ran a test with the workload that it had in 0.6.0.
 
@@ -10,10 +10,7 @@ In 0.6.0 a test demanded that this rerun be aborted, since its log could not say
 **Cause:** A test that ends logs that it is not stopped within 2^64 − 1 slices, and a rerun believes that of any program and arguments. In 0.6.0 that was so only for a test of over 8,192 ticks.
 Since the fix of [NQA2](NQA2-timeout-waits-for-a-counted-loop.md), shorter ones log their end too.
 
-**Fix:** None yet. [An earlier design](../timeouts.md#loops-with-no-ticks) met this bug too: it logged the count at the end, and aborted a rerun that passed both that count and the limit.
+**Fix:** A bench logs its count of slices at its end. A rerun that passes both that count and its `timeout` is aborted, which no replay can be. It looks ahead in the log, since it may hang before it has read the rest.
+A command that hangs makes no call to count, so its rerun is aborted once it has used ten times its `timeout`, and ten seconds more. A log of 0.6.0 has no count, and a bench's rerun still believes it.
 
-**Test:** `tests/semantics/test_beside_tools.py::test_a_rerun_that_hangs_is_aborted_though_the_first_run_ended_within_its_timeout`, which is expected to fail.
-
-**Breaks:** P28.
-
-**Known issue:** Under `--input-log`, a test that ended in time in the earlier run has no `timeout`, so one that now hangs holds its job. Give the job a `--timeout`, or the test `max_ticks`.
+**Test:** `tests/semantics/test_beside_tools.py::test_a_rerun_that_hangs_is_aborted_though_the_first_run_ended_within_its_timeout`, and `test_a_rerun_that_hangs_before_it_has_read_its_log_is_aborted` beside it.

@@ -90,9 +90,9 @@ def test_an_ended_tests_text_can_be_read_while_others_run(nodes, joined, tine, s
         shown = dict(zip(ended, pool.map(lambda name: text_of(service, run, name), ended)))
     assert shown["passes"] == text_of(service, run, "passes") == ("one\n", "constructed\ndestroyed\n")
     assert shown["crashes"][0].endswith("child\nchild\n")
-    for task, message in [("holds", "has not ended"), ("0.5", "has no test 0.5")]:
-        refused = service("logs", run, "--task", task)
-        assert (refused.code, refused.stdout) == (2, "") and message in refused.stderr, refused
+    wait_until(lambda: text_of(service, run, "holds")[1] == "constructed\n", "the running test's text is shown")
+    refused = service("logs", run, "--task", "0.5")
+    assert (refused.code, refused.stdout) == (2, "") and "has no test 0.5" in refused.stderr, refused
     assert_is_final(service, run, shown)
 
 

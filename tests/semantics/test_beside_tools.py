@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.listed import by_name, write_list
+from harness.listed import SUBJECT, by_name, write_list
 
 DASH = {"TINE_TOOLS": "dash"}
 HANGS = ["FillPipeOfBusyTool", "WaitForToolThatWaits", "HangBeforeExec", "ReadEmptyPipeUnderTimer"]
@@ -47,10 +47,16 @@ def test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks(tine, start
     assert again.result["status"] == "aborted" and "whether it timed out, which the input log lacks" in again.stderr, again
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H700: the log says that the test is never stopped")
 def test_a_rerun_that_hangs_is_aborted_though_the_first_run_ended_within_its_timeout(tine, compile_program, tmp_path):
     hangs_if_told = compile_program("int main(int, char** argv) { for (volatile int n = 0; *argv[1] == 'y';) n = 1; }")
     first = tine.run("--tests", write_list(tmp_path, {"t": ["no"]}, timeout=1), hangs_if_told)
     again = tine.run("--timeout", 10, "--input-log", first.result["run"], "--tests", write_list(tmp_path, {"t": ["yes"]}, timeout=1),
                      hangs_if_told)
+    assert again.result["status"] == "aborted" and "whether it timed out, which the input log lacks" in again.stderr, again
+
+
+def test_a_rerun_that_hangs_before_it_has_read_its_log_is_aborted(tine, compile_program, tmp_path):
+    program = compile_program(SUBJECT)
+    first = tine.run("--tests", write_list(tmp_path, {"t": ["spin=1000000", "clock"]}, timeout=0.5), program)
+    again = tine.run("--input-log", first.result["run"], "--tests", write_list(tmp_path, {"t": ["hang"]}, timeout=0.5), program)
     assert again.result["status"] == "aborted" and "whether it timed out, which the input log lacks" in again.stderr, again

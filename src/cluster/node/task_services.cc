@@ -51,6 +51,7 @@ class AttemptLog : public TaskLog, private LogStore, private World {
   Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) override {
     return log_->NextTimeout(decide);
   }
+  Result<std::optional<TimeoutMark>> PeekLastMark() override { return log_->PeekLastMark(); }
   Result<std::optional<Cancellation>> ReadCancellation() override { return log_->ReadCancellation(); }
   Result<> Commit() override { return log_->Commit(); }
   Result<LogCursor> Tell() override { return log_->Tell(); }

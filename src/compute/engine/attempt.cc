@@ -58,6 +58,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   if (const Error* why = why_it_gave_way_; why != nullptr && !answer) {
     answer = std::unexpected(why == &kShortOfMemory ? site_->cache->account().Shortage() : *why);
   }
+  if (!answer && id().task.is_root()) NameGivenUpTests(answer.error().message);
   driver_.Start(std::move(held_));
   FinishPublishing();
   outcome.cost.made = std::move(made_);

@@ -121,6 +121,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
 
   bool is_at_test() const { return start_.ticket->job.tests && id().task.depth() == 1; }
   Result<std::optional<Cancellation>> FindCancellation() override;
+  // For the root of a list. The scheduler knows tests only by their ids.
+  void NameGivenUpTests(std::string& message);
   // Until it is woken. False if it is stopped.
   bool SleepAtJoin();
 
@@ -142,6 +144,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override;
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override;
   Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) override;
+  Result<std::optional<TimeoutMark>> PeekLastMark() override { return TRY(OpenLog())->PeekLastMark(); }
   Result<> Commit() override;
   Result<LogCursor> Tell() override { return log_ ? log_->Tell() : LogCursor(); }
   Result<> Seek(const LogCursor& cursor) override { return TRY(OpenLog())->Seek(cursor); }

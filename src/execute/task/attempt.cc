@@ -387,6 +387,7 @@ void Attempt::SetThreadPointer(Address address) {
 }
 
 Result<> Attempt::Exit(const abi::Exit& exit) {
+  timeout_.NoteEnd();
   if (exit.failed == abi::skip::kWrongSkip && rules_version() >= 15) {
     return Fail(
         ErrorKind::kAbort, "task {} skipped logic that was not idle, in {}; build with -fno-tine-skip, and report this",

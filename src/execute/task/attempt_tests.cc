@@ -47,6 +47,7 @@ Result<> Attempt::RunTests(std::uint64_t argument) {
   if (!id_.is_root() || test_.list() == nullptr || result_.outcome != Outcome::kOk) {
     throw TaskFault{.reason = "the task asked to run tests that are not its own to run"};
   }
+  timeout_.NoteEnd();
   TRY(timeout_.Finish());
   const auto count = static_cast<std::uint32_t>(test_.list()->tests.size());
   std::vector<ChildHint> hints;
@@ -84,7 +85,11 @@ void Attempt::StartTimeout() {
 bool Attempt::MayTimeOut() const { return !rollback_.is_active() || rules_version() >= 14; }
 
 Result<> Attempt::WatchTimeout() {
-  return timeout_.has_started() && MayTimeOut() ? timeout_.BeforeRunning(TimeTowardsTimeout()) : Result<>();
+  if (!timeout_.has_started() || !MayTimeOut()) return {};
+  const std::chrono::nanoseconds used = TimeTowardsTimeout();
+  TRY(timeout_.BeforeRunning(used));
+  // A debugger may have changed the task, and can stop it.
+  return inspector_ == nullptr && TRY(timeout_.HasOutrunItsLog(used)) ? LogLacksTimeout(id_) : Result<>();
 }
 
 std::chrono::nanoseconds Attempt::TimeTowardsTimeout() const {

@@ -9,6 +9,7 @@
 #include "execute/task/command_line.h"
 #include "execute/task/task_fault.h"
 #include "execute/task/test_window.h"
+#include "execute/task/timeout.h"
 #include "execute/task/unfinished_files.h"
 
 namespace tine {
@@ -23,6 +24,7 @@ static_assert(CommandSetup::kMostCpus <= abi::command::kMostCpus);
 constexpr std::uint64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kChunksReadAhead = 16;
 constexpr auto kLongestWaitToBeStopped = 15s;
+constexpr int kMostSlowdown = 10;
 
 bool IsDecided(const TimeoutMark& mark) { return mark.stops_at_next || mark.slices == abi::kNoLimit; }
 
@@ -124,6 +126,8 @@ Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
   TRY(FollowTimeout(std::nullopt));
   is_timeout_open_ = !IsDecided(logged_);
   if (is_timeout_open_) spec.timeout = *test_.setup().timeout - (step_ != nullptr ? step_->spent : 0ns);
+  // A rerun may be of another command, which hangs. That makes no call by which to tell it from a slow replay.
+  if (!is_timeout_open_) spec.timeout = kMostSlowdown * (*test_.setup().timeout + 1s);
   if (logged_.stops_at_next) spec.stop_at_call = logged_.slices;
   if (spec.from && spec.from->state.calls > spec.stop_at_call.value_or(abi::kNoLimit)) {
     return std::unexpected(BadCheckpoint("is past the call at which the input log has it time out"));
@@ -132,8 +136,8 @@ Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
 }
 
 Result<> CommandAttempt::LogTimeout(const CommandOutcome& outcome) {
-  if (!is_timeout_open_) return {};
   const bool is_stopped = outcome.ending == Ending::kTimedOut;
+  if (!is_timeout_open_) return is_stopped && outcome.calls != logged_.slices ? LogLacksTimeout(id_) : Result<>();
   const TimeoutMark own = {.slices = is_stopped ? outcome.calls : abi::kNoLimit, .stops_at_next = is_stopped};
   TRY(FollowTimeout(own));
   if (IsDecided(logged_) ? logged_.slices == own.slices : !is_stopped) return {};

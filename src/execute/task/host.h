@@ -35,7 +35,8 @@ struct LogCursor {
 struct TimeoutMark {
   std::uint64_t slices = 0;
   bool stops_at_next = false;
-  TINE_FIELDS(slices, stops_at_next)
+  std::optional<std::uint64_t> slices_at_end;  // If it ended in time, and that was logged by 0.7.0 or later.
+  TINE_FIELDS(slices, stops_at_next, slices_at_end)
 };
 
 // See abi::ClockLease.
@@ -66,6 +67,8 @@ class TaskLog {
   // The chain's next entry, if that is a mark. If it has no more, and may have, whatever `decide` gives is appended.
   using DecideTimeout = std::function<Result<std::optional<TimeoutMark>>()>;
   virtual Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) = 0;
+  // In a log that was given: the first mark still to come that says where the task ended or was stopped.
+  virtual Result<std::optional<TimeoutMark>> PeekLastMark() { return std::nullopt; }
   // Only for a chain of its own: see runs/run/cancellations.h. Nothing, if that is empty.
   virtual Result<std::optional<Cancellation>> ReadCancellation() { return std::nullopt; }
   // Called before anything that depends on the entries leaves the attempt. Returns once they are safe; kUnavailable if

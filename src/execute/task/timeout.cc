@@ -21,6 +21,13 @@ Result<> Timeout::BeforeRunning(std::chrono::nanoseconds used) {
   return logged_.stops_at_next ? WriteStop(logged_.slices + 1) : Result<>();
 }
 
+Result<bool> Timeout::HasOutrunItsLog(std::chrono::nanoseconds used) {
+  if (used < limit_ || logged_.stops_at_next) return false;
+  const std::optional<TimeoutMark> last = is_decided() ? logged_ : TRY(host_.log().PeekLastMark());
+  if (!last || (!last->stops_at_next && !last->slices_at_end)) return false;
+  return TRY(ReadSlices()) > (last->stops_at_next ? last->slices + 1 : *last->slices_at_end);
+}
+
 Result<> Timeout::BeforeServing() { return logged_.stops_at_next ? WriteStop(0) : Result<>(); }
 
 Result<> Timeout::BeforeCheckpoint() {
@@ -30,8 +37,13 @@ Result<> Timeout::BeforeCheckpoint() {
   });
 }
 
+void Timeout::NoteEnd() {
+  if (!has_started()) return;
+  if (const Result<std::uint64_t> slices = ReadSlices()) slices_at_end_ = *slices;
+}
+
 Result<> Timeout::Finish() {
-  return Follow([] { return std::optional(TimeoutMark{.slices = abi::kNoLimit}); });
+  return Follow([&] { return std::optional(TimeoutMark{.slices = abi::kNoLimit, .slices_at_end = slices_at_end_}); });
 }
 
 bool Timeout::is_decided() const { return logged_.stops_at_next || logged_.slices == abi::kNoLimit; }
@@ -55,6 +67,12 @@ Result<> Timeout::WriteStop(std::uint64_t stop_at) const try {
   return guest_.Write(abi::kTimeoutCounter + offsetof(abi::TimeoutCounter, stop_at), BytesOf(stop_at));
 } catch (const TaskFault&) {
   return CounterIsProtected();
+}
+
+std::unexpected<Error> LogLacksTimeout(const TaskId& task) {
+  return Fail(ErrorKind::kAbort,
+              "task {} asked for whether it timed out, which the input log lacks; run it without --input-log",
+              task.ToString());
 }
 
 }  // namespace tine

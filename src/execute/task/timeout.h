@@ -19,12 +19,17 @@ class Timeout {
 
   // Once it has started: each time that the task is about to go on, having `used` that much processor time.
   Result<> BeforeRunning(std::chrono::nanoseconds used);
+  // For a rerun of another program, or with other arguments. Whether it has used up its time, and has got further than
+  // the task whose log it follows ever did. A replay never has.
+  Result<bool> HasOutrunItsLog(std::chrono::nanoseconds used);
   // Attempts learn where to stop at different times, so the task's memory must not show it to a snapshot.
   Result<> BeforeServing();
 
   // Logs that no attempt may be stopped short of here.
   Result<> BeforeCheckpoint();
 
+  // As the task makes its last call, while its memory can still be read.
+  void NoteEnd();
   // Logs that none may be stopped at all, unless it is logged where.
   Result<> Finish();
 
@@ -39,7 +44,11 @@ class Timeout {
   TaskHost& host_;
   std::optional<std::chrono::nanoseconds> limit_;  // Nothing until the task has ended its first slice.
   TimeoutMark logged_;
-  TINE_CHECKPOINTED((limit_, logged_), (guest_, host_))
+  std::optional<std::uint64_t> slices_at_end_;
+  TINE_CHECKPOINTED((limit_, logged_), (guest_, host_, slices_at_end_))
 };
+
+// Why such a rerun is aborted.
+std::unexpected<Error> LogLacksTimeout(const TaskId& task);
 
 }  // namespace tine

@@ -1,5 +1,8 @@
 #include "runs/run/task_log.h"
 
+#include <deque>
+
+#include "abi/tests.h"
 #include "runs/run/cancellations.h"
 #include "runs/run/clock_entries.h"
 #include "runs/run/tool_entries.h"
@@ -19,6 +22,12 @@ std::string Describe(const LogRequest& request) {
   if (request.kind == LogRequest::Kind::kTimeout) return "whether it timed out";
   return fmt::format("{} bytes at {} of {}", request.size, request.offset,
                      request.kind == LogRequest::Kind::kReadLive ? "live file " + request.name : "stdin");
+}
+
+TimeoutMark MarkIn(const LogEntry& entry) {
+  TimeoutMark mark{.slices = entry.request.offset, .stops_at_next = entry.value.time != 0ns};
+  if (entry.request.size > 0) mark.slices_at_end = entry.request.size - 1;
+  return mark;
 }
 
 // Puts each call as a LogRequest, and answers from a chain for as long as that lasts.
@@ -79,8 +88,7 @@ class ChainLog : public TaskLog {
     if (!peeked_) peeked_ = TRY(NextInChain());
     if (!peeked_) return TimeoutBeyond(decide);
     if (peeked_->request.kind != LogRequest::Kind::kTimeout) return std::nullopt;
-    const LogEntry mark = *TRY(PassNext());
-    return TimeoutMark{.slices = mark.request.offset, .stops_at_next = mark.value.time != 0ns};
+    return MarkIn(*TRY(PassNext()));
   }
 
   Result<std::optional<Cancellation>> ReadCancellation() final {
@@ -307,7 +315,10 @@ class Recording : public ChainLog {
     const std::optional<TimeoutMark> mark = TRY(decide());
     if (!mark) return mark;
     TRY(CloseClockEntry());  // A replay looks for the mark only once it has used up the readings before it.
-    TRY(Add({.kind = LogRequest::Kind::kTimeout, .offset = mark->slices}, {.time = mark->stops_at_next ? 1ns : 0ns}));
+    TRY(Add({.kind = LogRequest::Kind::kTimeout,
+             .offset = mark->slices,
+             .size = mark->slices_at_end ? *mark->slices_at_end + 1 : 0},
+            {.time = mark->stops_at_next ? 1ns : 0ns}));
     return mark;
   }
 
@@ -389,8 +400,26 @@ class Replaying : public ChainLog {
       : ChainLog(std::move(task)), next_(std::move(next)), is_rerun_(is_rerun), at_end_(std::move(at_end)) {}
   Result<> Commit() override { return {}; }
 
+  Result<std::optional<TimeoutMark>> PeekLastMark() override {
+    const auto is_last = [](const LogEntry& entry) {
+      return entry.request.kind == LogRequest::Kind::kTimeout &&
+             (MarkIn(entry).stops_at_next || MarkIn(entry).slices == abi::kNoLimit);
+    };
+    while (is_rerun_ && (ahead_.empty() || !is_last(ahead_.back()))) {
+      std::optional<LogEntry> entry = TRY(next_());
+      if (!entry) return std::nullopt;
+      ahead_.push_back(*std::move(entry));
+    }
+    return is_rerun_ ? std::optional(MarkIn(ahead_.back())) : std::nullopt;
+  }
+
  private:
-  Result<std::optional<LogEntry>> NextInChain() override { return next_(); }
+  Result<std::optional<LogEntry>> NextInChain() override {
+    if (ahead_.empty()) return next_();
+    LogEntry entry = std::move(ahead_.front());
+    ahead_.pop_front();
+    return entry;
+  }
   Result<LogValue> Beyond(const LogRequest& request) override {
     if (at_end_) at_end_(Describe(request));
     return Fail(ErrorKind::kAbort, "task {} asked for {}, which the input log lacks; run it without --input-log",
@@ -406,6 +435,7 @@ class Replaying : public ChainLog {
   const NextEntry next_;
   const bool is_rerun_;
   const AtEndOfLog at_end_;
+  std::deque<LogEntry> ahead_;
 };
 
 }  // namespace

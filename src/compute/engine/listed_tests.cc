@@ -1,4 +1,6 @@
-// The parts of Driver and Attempt that are for looking at a running test, and for cancelling it.
+// The parts of Driver and Attempt that are only for the tests of a list.
+
+#include <re2/re2.h>
 
 #include "compute/engine/attempt.h"
 #include "compute/engine/driver.h"
@@ -27,6 +29,22 @@ ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, c
     }
   }
   return views;
+}
+
+void Attempt::NameGivenUpTests(std::string& message) {
+  static const RE2 kGivenUp(R"((task 0\.(\d+)) could not be run)");
+  if (!start_.ticket->job.tests || !RE2::PartialMatch(message, kGivenUp) || !site_->context) return;
+  const auto list = site_->context->test_list->Read(start_.ticket->job, reader_);
+  re2::StringPiece rest = message;
+  re2::StringPiece words;
+  std::string named;
+  const char* copied = message.data();
+  for (std::size_t number = 0; list && RE2::FindAndConsume(&rest, kGivenUp, &words, &number);) {
+    if (number >= (*list)->tests.size()) continue;
+    named += std::string(copied, words.data()) + "test " + (*list)->tests[number].name;
+    copied = words.data() + words.size();
+  }
+  message = named + copied;
 }
 
 bool Attempt::SleepAtJoin() {

@@ -1,0 +1,164 @@
+"""A running test can be read, followed and cancelled, and leaves what it had flushed however it is stopped."""
+
+import json
+import xml.etree.ElementTree as ElementTree
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.images import shell_image
+from harness.listed import SUBJECT, by_name, verdicts, write_list
+from harness.live import FOR_EVER, TALKER, await_text, await_verdicts, hung_command, logs_in
+from harness.processes import wait_until
+from harness.users import add_user
+
+LOGS = ["stdout.log", "stderr.log", "sim.log"]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("running")) as cluster:
+        yield cluster.up(3, "--slots", 1)
+
+
+@pytest.fixture(params=["alone", pytest.param("cluster", marks=pytest.mark.cluster)])
+def service(request, tine):
+    """It has three slots for each run that `submit` is given."""
+    service = tine if request.param == "alone" else request.getfixturevalue("cluster")
+    runs = []
+
+    def submit(*arguments):
+        runs.append(service.submit(*(["--slots", 3] if service is tine else []), *arguments))
+        return runs[-1]
+
+    service.begin = submit
+    yield service
+    for run in runs:
+        service("cancel", run)
+
+
+def logs_of(files, name):
+    return {log: files.get(f"{name}/{log}") for log in LOGS}
+
+
+def test_what_hung_tests_had_flushed_can_be_read_and_is_kept_by_a_cancel(service, compile_program, tmp_path):
+    steps = {"args": ["2", "3", "end"], "image": [str(shell_image())], "before": "printf first", "after": f"echo last; {FOR_EVER}"}
+    tests = {"bench": ["1", "40", "hang"], "command": hung_command(), "steps": steps}
+    run = service.begin("--tests", write_list(tmp_path, tests), compile_program(TALKER))
+    shown = {name: await_text(service, run, name, "last\n" if name == "steps" else "done\n") for name in tests}
+    wait_until(lambda: service("logs", run, "--task", "bench", "--file", "sim.log").stdout.endswith("done\n"), "it has logged")
+    shown["bench"] = service("logs", run, "--task", "bench")
+    log = service.check("logs", run, "--task", "bench", "--file", "sim.log")
+    assert shown["steps"].stdout.startswith("first\n")
+    missing = service("logs", run, "--task", "bench", "--file", "other.log")
+    assert missing.code == 2 and "no file 'other.log' so far" in missing.stderr, missing
+    following = service.start("logs", run, "--task", "bench", "--follow")
+
+    service.check("cancel", run)
+    ended = service.wait(run, "--junit", tmp_path / "report.xml")
+    assert set(verdicts(service, run).values()) == {"unfinished"}
+    for name in ["bench", "steps"]:
+        assert ended.files[f"{name}/stdout.log"].decode() == shown[name].stdout == service.check("logs", run, "--task", name)
+    assert logs_of(ended.files, "bench") == dict(zip(LOGS, map(str.encode, [shown["bench"].stdout, shown["bench"].stderr, log]), strict=True))
+    assert ended.files["command/stdout.log"] == b"done\n"
+    followed = following.wait()
+    assert (followed.code, followed.stdout, followed.stderr) == (0, shown["bench"].stdout, shown["bench"].stderr)
+    assert "done" in ElementTree.parse(tmp_path / "report.xml").find(".//testcase[@name='command']/system-out").text
+
+
+def test_a_cancelled_test_keeps_its_files_and_the_run_has_an_answer_that_replays(service, compile_program, tmp_path):
+    command = hung_command() | {"command": f"echo logged > sim.log; echo done; {FOR_EVER}"}
+    tests = {"bench": ["1", "20", "hang"], "command": command, "holds": ["3", "1", "hang"], "waits": ["4", "1", "hang"], "passes": ["5", "5", "end"]}
+    waivers = [{"test": "*", "error": "cancel", "reason": "no waiver covers a cancel"}]
+    run = service.begin("--tests", write_list(tmp_path, tests, waive=waivers), compile_program(TALKER))
+    wait_until(lambda: list(verdicts(service, run).values()).count("running") == 3, "all slots are taken")
+    for name, verdict in verdicts(service, run).items():
+        if verdict == "waiting" and name in ("waits", "holds"):
+            assert "is waiting for a slot" in service("logs", run, "--task", name).stderr
+    for name in ["waits", "holds"]:
+        assert json.loads(service.check("cancel", run, "--task", name, "--json")) == {"run": run, "name": name, "cancelled": True}
+    await_verdicts(service, run, passes="passed", waits="unfinished")
+    assert not json.loads(service.check("cancel", run, "--task", "passes", "--json"))["cancelled"]
+    assert json.loads(service.check("cancel", run, "--task", "waits", "--json"))["cancelled"]
+    shown = {name: await_text(service, run, name) for name in ["bench", "command"]}
+    following = service.start("logs", run, "--task", "bench", "--follow", "--json")
+    for name in shown:
+        service.check("cancel", run, "--task", name)
+
+    ended = service.wait(run)
+    assert (ended.code, ended.result["status"]) == (1, "failed") and "1 passed, 4 unfinished" in ended.stderr, ended
+    for name, test in by_name(service, run).items():
+        assert test["verdict"] == "passed" if name == "passes" else test["reason"].startswith("cancelled by "), test
+    assert ended.files["bench/stdout.log"].decode() == shown["bench"].stdout
+    assert logs_in(following.wait().stdout) == {log: ended.files[f"bench/{log}"] for log in LOGS[:2]}
+    assert logs_of(ended.files, "command") == dict(zip(LOGS, [b"done\n", b"", b"logged\n"], strict=True))
+    service.check("replay", run)
+    service.check("replay", run, "--task", "bench")
+
+
+def test_a_run_stops_at_its_most_failures_and_counts_no_waived_one(service, compile_program, tmp_path):
+    tests = {"holds": ["warn=here", "hang"], "waived": ["exit=3"], "one": ["exit=1"], "two": ["exit=2"]}
+    waivers = [{"test": "waived", "error": "status 3", "reason": "known"}]
+    listed = write_list(tmp_path, tests, waive=waivers)
+    stopped = service.wait(service.begin("--max-failures", 2, "--tests", listed, compile_program(SUBJECT)))
+    assert stopped.result["status"] == "aborted" and "--max-failures of 2" in stopped.stderr, stopped
+    found = verdicts(service, stopped.result["run"])
+    assert (found["holds"], found["one"], found["two"]) == ("unfinished", "failed", "failed")
+    service.check("replay", stopped.result["run"], "--task", "two")
+
+    run = service.begin("--max-failures", 3, "--tests", listed, compile_program(SUBJECT))
+    await_verdicts(service, run, waived="waived", one="failed", two="failed")
+    service.check("cancel", run, "--task", "holds")
+    assert service.wait(run).result["status"] == "failed"
+
+
+def test_a_test_that_waits_for_its_children_can_be_read_and_cancelled(service, compile_program, tmp_path):
+    run = service.begin("--tests", write_list(tmp_path, {"forks": ["warn=forking", "fork=2,hang"]}), compile_program(SUBJECT))
+    wait_until(lambda: service("logs", run, "--task", "forks").stderr == "constructed\nforking\n", "it has forked")
+    service.check("cancel", run, "--task", "0.0")
+    assert service.wait(run).result["status"] == "failed"
+    service.check("replay", run)
+
+
+def test_a_long_log_is_followed_whole_and_kept_without_its_middle(tine, compile_program, tmp_path):
+    run = tine.submit("--tests", write_list(tmp_path, {"long": ["flood=6", "warn=done", "spin=1000000000000"]}), compile_program(SUBJECT))
+    try:
+        following = tine.start("logs", run, "--task", "long", "--follow")
+        wait_until(lambda: "done" in following.text_so_far("stderr") and len(following.text_so_far()) > 6_280_000, "all is shown")
+    finally:
+        tine.check("cancel", run, "--task", "long")
+    kept = tine.wait(run).files["long/stdout.log"]
+    assert 4_000_000 < len(kept) < 4_200_000 and b"bytes of this test's text are left out here" in kept
+    followed = following.wait()
+    assert set(followed.stdout) == {".", "\n"} and "no longer begins with all that is above" in followed.stderr, followed
+
+
+def test_what_is_no_test_is_named(tine, compile_program, tmp_path):
+    program = compile_program(SUBJECT)
+    listed = tine.run("--tests", write_list(tmp_path, {"one": ["say=é"]}), program).result["run"]
+    plain = tine.run(program).result["run"]
+    for command in [["cancel"], ["logs", "--follow"]]:
+        for run, task, message in [(listed, "other", "has no test 'other'"), (listed, "0", "has no test 0"), (plain, "0.0", "has no list")]:
+            refused = tine(*command, run, "--task", task)
+            assert refused.code == 2 and message in refused.stderr, refused
+    assert tine("run", "--max-failures", 0, "--tests", tmp_path / "tests.toml", program).code == 2
+    assert "keeps its verdict" in tine("cancel", listed, "--task", "one").stderr
+    assert logs_in(tine.check("logs", listed, "--task", "one", "--json"))["stdout.log"] == "é\n".encode()
+
+
+@pytest.mark.cluster
+def test_a_group_may_follow_a_test_but_only_its_owner_may_cancel_it(cluster, compile_program, tmp_path):
+    alice, carol, bob = add_user(cluster, "alice", "cpu"), add_user(cluster, "carol", "cpu"), add_user(cluster, "bob")
+    run = alice.submit("--tests", write_list(tmp_path, {"secret": ["1", "1", "hang"]}), compile_program(TALKER))
+    try:
+        await_text(carol, run, "secret")
+        for command in [["logs"], ["logs", "--follow"], ["cancel"], ["debug"]]:
+            refused = bob(*command, run, "--task", "secret")
+            assert refused.code == 2 and "done" not in refused.stdout and "no run" in refused.stderr, refused
+        refused = carol("cancel", run, "--task", "secret")
+        assert refused.code == 2 and "only they and the administrator" in refused.stderr, refused
+        assert verdicts(alice, run) == {"secret": "running"}
+    finally:
+        alice.check("cancel", run, "--task", "secret")
+    alice.wait(run)
+    assert by_name(carol, run)["secret"]["reason"] == "cancelled by alice"

@@ -1,0 +1,89 @@
+"""A test can be debugged while others of its list run, and its page follows it."""
+
+import random
+
+import pytest
+from test_opening_at_the_error import BENCH
+
+from harness.browser import Browser, start_dashboard
+from harness.debugger import assert_in_order, gdb
+from harness.listed import SUBJECT, write_list
+from harness.live import await_verdicts
+from harness.verilated import verilate_text
+from harness.waves import read_wave
+
+ENDLESS = BENCH.replace("#300_000 $finish;", 'if (!$test$plusargs("endless")) #300_000 $finish;')
+
+
+def bench():
+    return verilate_text({"tb.sv": ENDLESS}, "--assert")
+
+
+@pytest.mark.parametrize("nodes", [None, 3])
+def test_a_failed_test_shows_what_it_will_once_its_run_has_ended(nodes, tine, start_cluster, tmp_path):
+    service = start_cluster(nodes, "--slots", 1) if nodes else tine
+    draw = random.Random(1)
+    counts = {"joined": draw.randrange(1, 14_000), "behind": draw.randrange(1, 14_000)}
+    tests = {"joined": [f"+at={counts['joined']}", "+uvm"], "endless": ["+endless"], "behind": [f"+at={counts['behind']}", "+uvm"]}
+    run = service.submit(*([] if nodes else ["--slots", 2]), "--tests", write_list(tmp_path, tests, timeout=3600), bench())
+
+    def look():
+        seen = {"endless": service.check("peek", run, "--task", "endless", "--time", 55_000, "tb.count")}
+        for name, count in counts.items():
+            assert int(service.check("peek", run, "--task", name, "--end", "tb.count"), 16) == count
+            service.check("wave", run, "--task", name, "-o", tmp_path / "w.vcd")
+            seen[name] = read_wave(tmp_path / "w.vcd"), service.check("blame", run, "--task", name, "--end", "tb.count")
+        assert f"time {10_000 * count}" in service("debug", run, "--task", name, "--end", "--", "-batch").stderr
+        unbounded = service("wave", run, "--task", "endless", "-o", tmp_path / "w.vcd")
+        assert unbounded.code == 2 and "give a time" in unbounded.stderr, unbounded
+        return seen
+
+    try:
+        await_verdicts(service, run, joined="failed", behind="failed", endless="running")
+        while_running = look()
+        assert int(while_running["endless"], 16) == 6
+        assert "has no test 'other'" in service("wave", run, "--task", "other", "-o", tmp_path / "w.vcd").stderr
+    finally:
+        service.check("cancel", run, "--task", "endless")
+    service.wait(run)
+    assert look() == while_running
+
+
+@pytest.mark.parametrize("nodes", [None, 1])
+def test_gdb_has_the_values_that_a_failed_test_logged(nodes, tine, start_cluster, compile_program, tmp_path):
+    service = start_cluster(nodes, "--slots", 2) if nodes else tine
+    tests = write_list(tmp_path, {"holds": ["hang"], "crashes": ["clock", "fork=1,clock", "crash"]})
+    run = service.submit(*([] if nodes else ["--slots", 2]), "--tests", tests, compile_program(SUBJECT, "-g"))
+    try:
+        await_verdicts(service, run, crashes="failed", holds="running")
+        times = service.check("logs", run, "--task", "crashes").split()
+        text = gdb(service, run, "crashes", "continue", "backtrace", "continue")
+        assert_in_order(text, "SIGSEGV", "Obey")
+        assert len(times) == 2 and all(time in text for time in times), text
+    finally:
+        service.check("cancel", run)
+
+
+def test_the_page_follows_a_running_test_and_has_a_failed_ones_waveform(tine, compile_program, tmp_path):
+    counting = tine.submit("--slots", 1, "--tests", write_list(tmp_path, {"counts": ["warn=<b>x</b>", "hang"]}), compile_program(SUBJECT))
+    run = tine.submit("--slots", 2, "--tests", write_list(tmp_path, {"endless": ["+endless"], "fails": ["+at=7"]}), bench())
+    try:
+        _, address = start_dashboard(tine)
+        with Browser(tmp_path / "browser") as browser:
+            browser.open(f"{address}#test/{counting}/0.0")
+            browser.await_text("#outcome", f"tine cancel {counting} --task counts")
+            first = browser.await_text("#log pre", " ")
+            browser.await_text("#log pre", f"\n{int(first.splitlines()[-2].split()[0]) + 1000} ")
+            browser.click("stderr.log")
+            browser.await_text("#log pre", "<b>x</b>")
+            tine.check("cancel", counting, "--task", "counts")
+            browser.await_text("#outcome", "cancelled by ")
+            assert browser.texts("#log pre") == ["constructed\n<b>x</b>\n"]
+
+            await_verdicts(tine, run, fails="failed", endless="running")
+            browser.open(f"{address}#test/{run}/0.1")
+            browser.add_signal("count", "count")
+            assert browser.complaints() == []
+    finally:
+        for each in [counting, run]:
+            tine.check("cancel", each)
