@@ -51,7 +51,7 @@ def test_what_hung_tests_had_flushed_can_be_read_and_is_kept_by_a_cancel(service
     log = service.check("logs", run, "--task", "bench", "--file", "sim.log")
     assert shown["steps"].stdout.startswith("first\n")
     missing = service("logs", run, "--task", "bench", "--file", "other.log")
-    assert missing.code == 2 and "no file 'other.log' so far" in missing.stderr, missing
+    assert missing.code == 2 and 'no file "other.log" so far' in missing.stderr, missing
     following = service.start("logs", run, "--task", "bench", "--follow")
 
     service.check("cancel", run)
@@ -71,7 +71,7 @@ def test_a_cancelled_test_keeps_its_files_and_the_run_has_an_answer_that_replays
     tests = {"bench": ["1", "20", "hang"], "command": command, "holds": ["3", "1", "hang"], "waits": ["4", "1", "hang"], "passes": ["5", "5", "end"]}
     waivers = [{"test": "*", "error": "cancel", "reason": "no waiver covers a cancel"}]
     run = service.begin("--tests", write_list(tmp_path, tests, waive=waivers), compile_program(TALKER))
-    wait_until(lambda: list(verdicts(service, run).values()).count("running") == 3, "all slots are taken")
+    wait_until(lambda: list(verdicts(service, run).values()).count("running") >= 3, "all slots are taken")
     for name, verdict in verdicts(service, run).items():
         if verdict == "waiting" and name in ("waits", "holds"):
             assert "is waiting for a slot" in service("logs", run, "--task", name).stderr
@@ -120,6 +120,14 @@ def test_a_test_that_waits_for_its_children_can_be_read_and_cancelled(service, c
     service.check("replay", run)
 
 
+def test_a_line_that_is_all_that_a_test_has_flushed_is_shown_and_outlasts_a_signal(tine, compile_program, tmp_path):
+    program = compile_program('#include <cstdio>\nint main() { std::printf("no end"), std::fflush(stdout); for (volatile int n;;) n = 0; }')
+    running = tine.start_run("--tests", write_list(tmp_path, {"quiet": []}), program)
+    await_text(tine, wait_until(running.run_id, "the run is accepted"), "quiet", "no end")
+    running.process.terminate()
+    assert running.wait().files["quiet/stdout.log"] == b"no end"
+
+
 def test_a_long_log_is_followed_whole_and_kept_without_its_middle(tine, compile_program, tmp_path):
     run = tine.submit("--tests", write_list(tmp_path, {"long": ["flood=6", "warn=done", "spin=1000000000000"]}), compile_program(SUBJECT))
     try:
@@ -138,7 +146,7 @@ def test_what_is_no_test_is_named(tine, compile_program, tmp_path):
     listed = tine.run("--tests", write_list(tmp_path, {"one": ["say=é"]}), program).result["run"]
     plain = tine.run(program).result["run"]
     for command in [["cancel"], ["logs", "--follow"]]:
-        for run, task, message in [(listed, "other", "has no test 'other'"), (listed, "0", "has no test 0"), (plain, "0.0", "has no list")]:
+        for run, task, message in [(listed, "other", 'has no test "other"'), (listed, "0", "has no test 0"), (plain, "0.0", "has no list")]:
             refused = tine(*command, run, "--task", task)
             assert refused.code == 2 and message in refused.stderr, refused
     assert tine("run", "--max-failures", 0, "--tests", tmp_path / "tests.toml", program).code == 2

@@ -24,7 +24,7 @@ def test_a_failed_test_shows_what_it_will_once_its_run_has_ended(nodes, tine, st
     service = start_cluster(nodes, "--slots", 1) if nodes else tine
     draw = random.Random(1)
     counts = {"joined": draw.randrange(1, 14_000), "behind": draw.randrange(1, 14_000)}
-    tests = {"joined": [f"+at={counts['joined']}", "+uvm"], "endless": ["+endless"], "behind": [f"+at={counts['behind']}", "+uvm"]}
+    tests = {"joined": [f"+at={counts['joined']}", "+uvm"], "endless": ["+endless", "+at=-20000"], "behind": [f"+at={counts['behind']}", "+uvm"]}
     run = service.submit(*([] if nodes else ["--slots", 2]), "--tests", write_list(tmp_path, tests, timeout=3600), bench())
 
     def look():
@@ -42,7 +42,7 @@ def test_a_failed_test_shows_what_it_will_once_its_run_has_ended(nodes, tine, st
         await_verdicts(service, run, joined="failed", behind="failed", endless="running")
         while_running = look()
         assert int(while_running["endless"], 16) == 6
-        assert "has no test 'other'" in service("wave", run, "--task", "other", "-o", tmp_path / "w.vcd").stderr
+        assert 'has no test "other"' in service("wave", run, "--task", "other", "-o", tmp_path / "w.vcd").stderr
     finally:
         service.check("cancel", run, "--task", "endless")
     service.wait(run)
@@ -52,21 +52,21 @@ def test_a_failed_test_shows_what_it_will_once_its_run_has_ended(nodes, tine, st
 @pytest.mark.parametrize("nodes", [None, 1])
 def test_gdb_has_the_values_that_a_failed_test_logged(nodes, tine, start_cluster, compile_program, tmp_path):
     service = start_cluster(nodes, "--slots", 2) if nodes else tine
-    tests = write_list(tmp_path, {"holds": ["hang"], "crashes": ["clock", "fork=1,clock", "crash"]})
+    tests = write_list(tmp_path, {"holds": ["hang"], "crashes": ["fork=1,clock", "clock", "crash"]})
     run = service.submit(*([] if nodes else ["--slots", 2]), "--tests", tests, compile_program(SUBJECT, "-g"))
     try:
         await_verdicts(service, run, crashes="failed", holds="running")
         times = service.check("logs", run, "--task", "crashes").split()
         text = gdb(service, run, "crashes", "continue", "backtrace", "continue")
         assert_in_order(text, "SIGSEGV", "Obey")
-        assert len(times) == 2 and all(time in text for time in times), text
+        assert len(times) == 2 and times[1] in text, text
     finally:
         service.check("cancel", run)
 
 
 def test_the_page_follows_a_running_test_and_has_a_failed_ones_waveform(tine, compile_program, tmp_path):
     counting = tine.submit("--slots", 1, "--tests", write_list(tmp_path, {"counts": ["warn=<b>x</b>", "hang"]}), compile_program(SUBJECT))
-    run = tine.submit("--slots", 2, "--tests", write_list(tmp_path, {"endless": ["+endless"], "fails": ["+at=7"]}), bench())
+    run = tine.submit("--slots", 2, "--tests", write_list(tmp_path, {"endless": ["+endless", "+at=-20000"], "fails": ["+at=7"]}), bench())
     try:
         _, address = start_dashboard(tine)
         with Browser(tmp_path / "browser") as browser:

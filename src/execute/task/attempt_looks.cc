@@ -4,6 +4,19 @@
 #include "execute/task/unfinished_files.h"
 
 namespace tine {
+namespace {
+
+// A stripped program shows none.
+Result<std::optional<OutboxContents::Text>> ReadUnsentText(const Program& program, const GuestMemory& guest) {
+  const auto& symbols = program.elf().symbols;
+  const auto symbol = std::ranges::find(symbols, abi::kUnsentTextSymbol, &ElfFile::Symbol::name);
+  if (symbol == symbols.end()) return std::nullopt;
+  const auto unsent = TRY(guest.Read<abi::UnsentText>(symbol->address));
+  if (unsent.size > sizeof unsent.bytes || unsent.stream > abi::Stream::kLast) return std::nullopt;
+  return OutboxContents::Text{unsent.stream, ToBytes(AsBytes({unsent.bytes, unsent.size}))};
+}
+
+}  // namespace
 
 void Attempt::OpenWindow() {
   window_ = test_.is_test() ? host_.test_window() : nullptr;
@@ -27,8 +40,10 @@ Result<Stop> Attempt::AnswerLooks(Stop stop) {
 Result<ViewOfTest> Attempt::View(const TestLook& look) {
   OutboxContents outbox;
   if (is_outbox_open_) TRY(outbox.Read(guest_));
+  const auto unsent = TRY(ReadUnsentText(*stage_.context.program, guest_));
   UnfinishedFiles files(test_, files_, stage_.blobs, TextOfBefore(TRY(LoadBefore(files_, stage_.blobs))));
   TRY(files.AddOutbox(outbox));
+  if (unsent) TRY(files.AddText(*unsent));
   ViewOfTest view = TRY(files.View(look));
   if (!NeedsCommit(look, view)) return view;
   TRY(timeout_.BeforeCheckpoint());

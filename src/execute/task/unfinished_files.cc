@@ -39,11 +39,15 @@ EarlierText TextOfBefore(const std::optional<StepRecord>& before) {
 
 Result<> UnfinishedFiles::AddOutbox(const OutboxContents& outbox) {
   changes_ = outbox.file_changes();
-  for (const auto& [stream, bytes] : outbox.texts()) {
-    const std::string_view name = LogOf(stream) == kStdoutLog ? "/stdout.log" : "/stderr.log";
-    const std::optional<Piece> text = TRY(OpenOwn(std::string(name)));
-    changes_.push_back({kWrite, name, text ? text->size : 0, bytes});
-  }
+  for (const OutboxContents::Text& text : outbox.texts()) TRY(AddText(text));
+  return {};
+}
+
+Result<> UnfinishedFiles::AddText(const OutboxContents::Text& text) {
+  const auto [end, is_first] = text_ends_.try_emplace(TestText::ScratchFileOf(text.stream));
+  if (is_first) end->second = TRY(files_.Size(end->first)).value_or(0);
+  changes_.push_back({kWrite, end->first, end->second, text.bytes});
+  end->second += text.bytes.size();
   return {};
 }
 

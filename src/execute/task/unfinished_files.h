@@ -16,6 +16,7 @@ class UnfinishedFiles {
 
   // What the test has written, but its node has yet to take.
   Result<> AddOutbox(const OutboxContents& outbox);
+  Result<> AddText(const OutboxContents::Text& text);
   // For a step, whose files are not yet the test's.
   void KeepToText() { has_only_text_ = true; }
 
@@ -44,6 +45,7 @@ class UnfinishedFiles {
   TaskBlobs& blobs_;
   const EarlierText earlier_;
   std::vector<OutboxContents::FileChange> changes_;
+  std::map<std::string, std::uint64_t> text_ends_;  // By scratch file, with those.
   bool has_only_text_ = false;
 };
 

@@ -110,8 +110,8 @@ Result<bool> CancelTest(RunService& service, RunId run, const TestInList& test) 
   if (!TRY(Insist<bool>(cancel))) return false;
   // That takes as long as a shared boot does.
   for (const Deadline give_up = After(kPatienceToBeShown); !Passed(give_up); std::this_thread::sleep_for(kPause)) {
-    const Result<TestCase> shown =
-        ReadLiveRun(service, run).and_then([&](const LiveRun& live) { return ReadTest(service, live, test.number); });
+    const Result<LiveRun> live = ReadLiveRun(service, run);
+    const Result<TestCase> shown = live ? ReadTest(service, *live, test.number) : std::unexpected(live.error());
     if (shown && !shown->is_pending) break;
   }
   return true;

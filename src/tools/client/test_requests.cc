@@ -6,6 +6,7 @@
 
 #include "base/small_file.h"
 #include "cluster/catalog/courier.h"
+#include "net/deadline.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -51,7 +52,8 @@ void TestRequests::Serve(const std::function<Result<TestReply>(const TestRequest
   for (std::filesystem::path& path : asked) {
     const Result<std::string> bytes = ReadSmallFile(path);
     if (!bytes || unlink(path.c_str()) != 0) continue;
-    const Result<TestReply> reply = Decode<TestRequest>(AsBytes(*bytes), "request").and_then(serve);
+    const Result<TestRequest> request = Decode<TestRequest>(AsBytes(*bytes), "request");
+    const Result<TestReply> reply = request ? serve(*request) : std::unexpected(request.error());
     std::ignore = WriteSmallFile(path.replace_extension(kReply), AsText(EncodeReply(reply)));
   }
 }

@@ -164,7 +164,7 @@ Result<> WriteJunitSuite(const Manifest& manifest, const std::string& suite, con
     WriteVerdict(xml, test, signatures, where);
     TRY(WriteText(xml, "system-out", {test, abi::Stream::kStdout, out}, where));
     TRY(WriteText(xml, "system-err", {test, abi::Stream::kStderr, err}, where));
-    if (manifest.spec.job.tests && test.failure) TRY(WriteLogs(xml, test, record, blobs, where));
+    if (manifest.spec.job.tests && (test.failure || (test.error && !test.task.is_root()))) TRY(WriteLogs(xml, test, record, blobs, where));
     xml << "    </testcase>\n";
   }
   xml << "  </testsuite>\n";
