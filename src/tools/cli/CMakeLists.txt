@@ -50,6 +50,7 @@ add_executable(tine
   stepper.cc
   test_follower.cc
   tests_command.cc
+  tool_warning.cc
   unlike_seeds.cc
   user_commands.cc
   user_file.cc
