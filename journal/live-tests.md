@@ -58,4 +58,16 @@ This removed `ReadTextOfEndedTest`: one reader now serves a test that is waiting
 
 ## Numbers
 
-NUMBERS
+A bench printed the time about once a second, and a script compared that with when `tine logs --follow` gave the line. The host's load was about 80 on 32 cores, and there was one run of each.
+
+| | Lines | Median delay | Longest |
+|---|---|---|---|
+| No cluster | 8 | 0.29 s | 0.35 s |
+| Three nodes on one host | 5 | 0.22 s | 0.31 s |
+
+Most of that is the reader's pause of 250 ms. A cancel of one test on those nodes took 2.7 s, until its verdict was saved and shown.
+
+## What went wrong
+
+The first build read the node's copy of the text and the outbox, and passed every test of a talkative bench. But a test that has written fewer than six times has no outbox yet, and its runtime holds up to 4 KiB
+that the C library has flushed. That is just the bench that prints one line and hangs. The node now reads that buffer too, which it finds by its symbol.

@@ -1,7 +1,10 @@
 """A running test can be read, followed and cancelled, and leaves what it had flushed however it is stopped."""
 
+import contextlib
 import json
+import signal
 import xml.etree.ElementTree as ElementTree
+from pathlib import Path
 
 import pytest
 
@@ -9,7 +12,7 @@ from harness.cluster import Cluster
 from harness.images import shell_image
 from harness.listed import SUBJECT, by_name, verdicts, write_list
 from harness.live import FOR_EVER, TALKER, await_text, await_verdicts, hung_command, logs_in
-from harness.processes import wait_until
+from harness.processes import descendants, send_signal, wait_until
 from harness.users import add_user
 
 LOGS = ["stdout.log", "stderr.log", "sim.log"]
@@ -59,7 +62,7 @@ def test_what_hung_tests_had_flushed_can_be_read_and_is_kept_by_a_cancel(service
     assert set(verdicts(service, run).values()) == {"unfinished"}
     for name in ["bench", "steps"]:
         assert ended.files[f"{name}/stdout.log"].decode() == shown[name].stdout == service.check("logs", run, "--task", name)
-    assert logs_of(ended.files, "bench") == dict(zip(LOGS, map(str.encode, [shown["bench"].stdout, shown["bench"].stderr, log]), strict=True))
+    assert [kept.decode() for kept in logs_of(ended.files, "bench").values()] == [shown["bench"].stdout, shown["bench"].stderr, log]
     assert ended.files["command/stdout.log"] == b"done\n"
     followed = following.wait()
     assert (followed.code, followed.stdout, followed.stderr) == (0, shown["bench"].stdout, shown["bench"].stderr)
@@ -68,13 +71,11 @@ def test_what_hung_tests_had_flushed_can_be_read_and_is_kept_by_a_cancel(service
 
 def test_a_cancelled_test_keeps_its_files_and_the_run_has_an_answer_that_replays(service, compile_program, tmp_path):
     command = hung_command() | {"command": f"echo logged > sim.log; echo done; {FOR_EVER}"}
-    tests = {"bench": ["1", "20", "hang"], "command": command, "holds": ["3", "1", "hang"], "waits": ["4", "1", "hang"], "passes": ["5", "5", "end"]}
+    hangs = ["1", "20", "hang"]
+    tests = {"bench": hangs, "command": command, "holds": hangs, "waits": hangs, "passes": ["5", "5", "end"]}
     waivers = [{"test": "*", "error": "cancel", "reason": "no waiver covers a cancel"}]
     run = service.begin("--tests", write_list(tmp_path, tests, waive=waivers), compile_program(TALKER))
     wait_until(lambda: list(verdicts(service, run).values()).count("running") >= 3, "all slots are taken")
-    for name, verdict in verdicts(service, run).items():
-        if verdict == "waiting" and name in ("waits", "holds"):
-            assert "is waiting for a slot" in service("logs", run, "--task", name).stderr
     for name in ["waits", "holds"]:
         assert json.loads(service.check("cancel", run, "--task", name, "--json")) == {"run": run, "name": name, "cancelled": True}
     await_verdicts(service, run, passes="passed", waits="unfinished")
@@ -118,6 +119,18 @@ def test_a_test_that_waits_for_its_children_can_be_read_and_cancelled(service, c
     service.check("cancel", run, "--task", "0.0")
     assert service.wait(run).result["status"] == "failed"
     service.check("replay", run)
+
+
+def test_a_waiting_test_says_so_and_never_starts_once_it_is_cancelled(tine, compile_program, tmp_path):
+    tests = write_list(tmp_path, {"holds": ["1", "1", "hang"], "waits": ["2", "1", "end"]})
+    run = tine.submit("--slots", 1, "--tests", tests, compile_program(TALKER))
+    try:
+        await_text(tine, run, "holds")
+        assert "is waiting for a slot" in tine("logs", run, "--task", "waits").stderr
+        tine.check("cancel", run, "--task", "waits")
+    finally:
+        tine.check("cancel", run, "--task", "holds")
+    assert tine.wait(run).files["waits/stdout.log"] == b"" and verdicts(tine, run)["waits"] == "unfinished"
 
 
 def test_a_line_that_is_all_that_a_test_has_flushed_is_shown_and_outlasts_a_signal(tine, compile_program, tmp_path):
@@ -170,3 +183,18 @@ def test_a_group_may_follow_a_test_but_only_its_owner_may_cancel_it(cluster, com
         alice.check("cancel", run, "--task", "secret")
     alice.wait(run)
     assert by_name(carol, run)["secret"]["reason"] == "cancelled by alice"
+
+
+def test_a_test_that_runs_out_of_attempts_is_named(tine, compile_program, tmp_path):
+    tests = write_list(tmp_path, {"sound": ["say=one"], "doomed": ["spin=1000000000000"]})
+    running = tine.start_run("--slots", 1, "--tests", tests, compile_program(SUBJECT))
+
+    def has_given_up():
+        for pid in descendants(running.pid):
+            with contextlib.suppress(OSError):
+                if int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) > 200_000_000:  # Only that test works so long.
+                    send_signal(pid, signal.SIGKILL)
+        return running.process.poll() is not None
+
+    wait_until(has_given_up, "the run has ended", timeout_s=300)
+    assert "test doomed could not be run in 11 attempts" in running.wait().stderr

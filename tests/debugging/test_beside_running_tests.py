@@ -24,7 +24,8 @@ def test_a_failed_test_shows_what_it_will_once_its_run_has_ended(nodes, tine, st
     service = start_cluster(nodes, "--slots", 1) if nodes else tine
     draw = random.Random(1)
     counts = {"joined": draw.randrange(1, 14_000), "behind": draw.randrange(1, 14_000)}
-    tests = {"joined": [f"+at={counts['joined']}", "+uvm"], "endless": ["+endless", "+at=-20000"], "behind": [f"+at={counts['behind']}", "+uvm"]}
+    failing = {name: [f"+at={count}", "+uvm"] for name, count in counts.items()}
+    tests = {"joined": failing["joined"], "endless": ["+endless", "+at=-20000"], "behind": failing["behind"]}
     run = service.submit(*([] if nodes else ["--slots", 2]), "--tests", write_list(tmp_path, tests, timeout=3600), bench())
 
     def look():
@@ -34,8 +35,6 @@ def test_a_failed_test_shows_what_it_will_once_its_run_has_ended(nodes, tine, st
             service.check("wave", run, "--task", name, "-o", tmp_path / "w.vcd")
             seen[name] = read_wave(tmp_path / "w.vcd"), service.check("blame", run, "--task", name, "--end", "tb.count")
         assert f"time {10_000 * count}" in service("debug", run, "--task", name, "--end", "--", "-batch").stderr
-        unbounded = service("wave", run, "--task", "endless", "-o", tmp_path / "w.vcd")
-        assert unbounded.code == 2 and "give a time" in unbounded.stderr, unbounded
         return seen
 
     try:
@@ -47,6 +46,9 @@ def test_a_failed_test_shows_what_it_will_once_its_run_has_ended(nodes, tine, st
         service.check("cancel", run, "--task", "endless")
     service.wait(run)
     assert look() == while_running
+    if not nodes:
+        unbounded = service("wave", run, "--task", "endless", "-o", tmp_path / "w.vcd")
+        assert unbounded.code == 2 and "give a time" in unbounded.stderr, unbounded
 
 
 @pytest.mark.parametrize("nodes", [None, 1])

@@ -14,11 +14,12 @@ def draw_tests(dice):
     """Each ends by its timeout or by itself, after about a second of processor time."""
     image = [str(shell_image())]
     counts = f"n=0; while :; do n=$((n + 1)); [ $((n % {dice.randrange(200, 2000)})) = 0 ] && echo $n && echo -n $n >&2; done"
+    steps = {"image": image, "before": "printf first", "after": counts, "timeout": 2}
     return {
         "timed": {"args": [str(dice.getrandbits(30)), "1000000", "end"], "timeout": dice.uniform(1, 2)},
         "ends": [str(dice.getrandbits(30)), str(dice.randrange(1000, 2000)), "end"],
         "command": {"command": counts, "image": image, "timeout": dice.uniform(1, 2)},
-        "steps": {"args": [str(dice.getrandbits(30)), "500", "end"], "image": image, "before": "printf first", "after": counts, "timeout": 2},
+        "steps": {"args": [str(dice.getrandbits(30)), "500", "end"], **steps},
     }
 
 
@@ -32,7 +33,8 @@ def test_followed_text_is_the_final_log(seed, fault, start_cluster, compile_prog
     followers = [(name, cluster.start("logs", run, "--task", name, "--follow", "--json")) for name in tests]
     followers.append(("timed", cluster.start("logs", run, "--task", "timed", "--follow", "--json", "--file", "sim.log")))
     pieces = dice.randrange(3, 9)
-    wait_until(lambda: all(one.text_so_far().count("\n") >= pieces or one.process.poll() is not None for _, one in followers[:3]), "text has come")
+    for _, one in followers[:3]:
+        wait_until(lambda one=one: one.text_so_far().count("\n") >= pieces or one.process.poll() is not None, "text has come")
     lead = cluster.lead_of(run)
     if fault == "preemption":
         urgent = write_list(cluster.new_folder(), {"urgent": {"args": ["{seed}", "1", "hang"], "seeds": 4}})
@@ -58,7 +60,8 @@ def test_a_lost_lead_changes_no_cancel(seed, start_cluster, compile_program, tmp
     dice = random.Random(seed)
     cluster = start_cluster(4, "--slots", 1)
     tests = {f"t{number}": [str(number), str(dice.randrange(300)), dice.choice(["end", "end", "hang"])] for number in range(10)}
-    run = cluster.submit("--tests", write_list(tmp_path, {"first": ["1", "1", "hang"], **tests, "last": ["1", "1", "hang"]}), compile_program(TALKER))
+    hangs = ["1", "1", "hang"]
+    run = cluster.submit("--tests", write_list(tmp_path, {"first": hangs, **tests, "last": hangs}), compile_program(TALKER))
     shown = await_text(cluster, run, "first").stdout
     cluster.check("cancel", run, "--task", "first")
     await_verdicts(cluster, run, first="unfinished")

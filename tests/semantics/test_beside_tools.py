@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.images import shell_image
 from harness.listed import SUBJECT, by_name, write_list
 
 DASH = {"TINE_TOOLS": "dash"}
@@ -60,3 +61,12 @@ def test_a_rerun_that_hangs_before_it_has_read_its_log_is_aborted(tine, compile_
     first = tine.run("--tests", write_list(tmp_path, {"t": ["spin=1000000", "clock"]}, timeout=0.5), program)
     again = tine.run("--input-log", first.result["run"], "--tests", write_list(tmp_path, {"t": ["hang"]}, timeout=0.5), program)
     assert again.result["status"] == "aborted" and "whether it timed out, which the input log lacks" in again.stderr, again
+
+
+def test_a_rerun_of_a_command_that_now_hangs_is_aborted(tine, tmp_path):
+    def run(command, *flags):
+        return tine.run(*flags, "--tests", write_list(tmp_path, {"t": {"command": command}}, image=[str(shell_image())], timeout=0.3))
+
+    first = run("true")
+    again = run("while :; do :; done", "--input-log", first.result["run"])
+    assert first.code == 0 and again.result["status"] == "aborted" and "which the input log lacks" in again.stderr, again
