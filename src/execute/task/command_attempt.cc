@@ -4,6 +4,7 @@
 
 #include "base/error_code.h"
 #include "base/wakeup.h"
+#include "execute/command/command_debugger.h"
 #include "execute/command/command_run.h"
 #include "execute/command/image_index.h"
 #include "execute/task/command_line.h"
@@ -74,6 +75,11 @@ Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheck
   return result;
 }
 
+CommandDebugger* CommandAttempt::debugger() const {
+  CommandDebugger* const debugger = context_.command_debugger;
+  return debugger != nullptr && debugger->part() == (step_ != nullptr ? step_->name : "") ? debugger : nullptr;
+}
+
 Result<CommandSpec> CommandAttempt::Describe() {
   const CommandPlace& place = *test_.list()->commands;
   kernel_ = TRY(context_.images->ReadKernel(place.kernel, blobs_));
@@ -86,6 +92,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
                       .max_ticks = test_.setup().max_ticks,
                       .outputs = OutputGlobsOf(test_, command())};
   if (step_ != nullptr) spec.options = abi::command::kPassesFilesOn;
+  spec.debugger = debugger();
   TRY(AddImages(spec));
   return spec;
 }
@@ -124,10 +131,10 @@ Result<CommandOutcome> CommandAttempt::RunToEnd(CommandSpec spec, const std::sto
 Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
   if (!test_.setup().timeout) return {};
   TRY(FollowTimeout(std::nullopt));
-  is_timeout_open_ = !IsDecided(logged_);
+  is_timeout_open_ = !IsDecided(logged_) && debugger() == nullptr;
   if (is_timeout_open_) spec.timeout = *test_.setup().timeout - (step_ != nullptr ? step_->spent : 0ns);
   // A rerun may be of another command, which hangs. That makes no call by which to tell it from a slow replay.
-  if (!is_timeout_open_) spec.timeout = kMostSlowdown * (*test_.setup().timeout + 1s);
+  if (!is_timeout_open_ && debugger() == nullptr) spec.timeout = kMostSlowdown * (*test_.setup().timeout + 1s);
   if (logged_.stops_at_next) spec.stop_at_call = logged_.slices;
   if (spec.from && spec.from->state.calls > spec.stop_at_call.value_or(abi::kNoLimit)) {
     return std::unexpected(BadCheckpoint("is past the call at which the input log has it time out"));
@@ -216,7 +223,10 @@ Result<> CommandAttempt::ReadImage(std::size_t image, std::uint64_t offset, Muta
 
 std::array<std::uint8_t, 32> CommandAttempt::DrawEntropy() { return test_.RandomSource(/*calls=*/0).bytes; }
 
-Result<> CommandAttempt::AddText(abi::Stream stream, ByteView text) { return test_.AddOwnText(stream, text); }
+Result<> CommandAttempt::AddText(abi::Stream stream, ByteView text) {
+  if (debugger() != nullptr) debugger()->OnText(stream, text);
+  return test_.AddOwnText(stream, text);
+}
 
 Result<> CommandAttempt::StartOutput(const std::string& name, std::uint64_t size) {
   TRY(MakeRoom(name.size()));

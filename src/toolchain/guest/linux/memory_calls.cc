@@ -12,6 +12,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mapped_pages.h"
@@ -125,6 +126,7 @@ long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int 
   if ((flags & MAP_ANONYMOUS) == 0) {
     const OpenFile* open = FileOf(descriptor);
     if (open == nullptr) return -EBADF;
+    if (mapping.shared) CopyBeforeWriting(*open);
     mapping.file = open->file();
     mapping.opened = open->opened();
     mapping.may_write = !mapping.shared || (open->flags() & O_ACCMODE) == O_RDWR;
@@ -132,7 +134,7 @@ long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int 
     if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;
     if (mapping.shared && mapping.may_write) TellOfWrite(mapping.file.path, HowWritten::kUpdate);
     if (mapping.file.kind == FileKind::kInput && !IsUsersFile(mapping.file) && access == abi::Access::kRead &&
-        !is_fixed && offset < mapping.file.input.size()) {
+        !is_fixed && !open->can_write() && offset < mapping.file.input.size()) {
       const Address first = mapping.file.input.begin + offset;
       // It may yet be written to, as a copy under /out.
       if (mapping.shared && !mapping.file.is_read_only()) {

@@ -1,8 +1,10 @@
 // One test, or any other task: its error, the commands that debug it, its waveform, and the ends of its logs.
 
 import {poll} from './api.js';
-import {bytes, duration, moment} from './format.js';
+import {duration, moment} from './format.js';
+import {historyInBrief} from './history.js';
 import {BETWEEN_LOOKS_MS, keepPlaceInLog, renewer} from './live_test.js';
+import {logsCard} from './log_card.js';
 import {badge, command, fill, h, runLink} from './parts.js';
 import {WaveCard} from './wave_card.js';
 import {whyCard} from './why_card.js';
@@ -39,17 +41,9 @@ function outcome(test) {
   );
 }
 
-function logsCard({logs, reason, verbs, has_run_ended}) {
-  const [body, size] = [h('div'), h('span.faint.rest')];
-  const show = (log) => {
-    tabs.forEach((tab, i) => (tab.ariaPressed = logs[i] === log));
-    fill(size, log.whole === false && `The end of its ${bytes(log.bytes)}.`);
-    fill(body, log.error ? h('p.faint', log.error) : h('div.text.end', h('pre', log.text)));
-  };
-  const tabs = logs.map((log) => h('button.mono', {onclick: () => show(log)}, log.name));
-  fill(body, h('p.faint', has_run_ended || (verbs.includes('logs') && !verbs.includes('cancel')) ? 'The run has no text of it.' : 'None of its text has come yet.'));
-  if (logs.length > 0) show(logs.find((log) => reason?.includes(log.name)) ?? logs[0]);
-  return h('section.card', {id: 'log'}, h('div.row', h('h2', 'Log'), size, tabs), body);
+function pastOf(test, signal) {
+  const hasPast = test.has_run_ended && test.name !== test.task && ['failed', 'timeout', 'waived'].includes(test.verdict);
+  return hasPast && h('section.card', {id: 'past'}, historyInBrief(test.run.run, test.task, signal));
 }
 
 export function showTest(main, signal, run, task = '0') {
@@ -60,6 +54,7 @@ export function showTest(main, signal, run, task = '0') {
     const cards = [
       [[test.verdict, test.new, test.cpu_seconds], () => h('div', heading(test))],
       [[test.verdict, test.verbs], () => outcome(test)],
+      [[test.verdict, test.has_run_ended], () => pastOf(test, signal)],
       [[test.verdict, test.has_run_ended], () => whyCard(test, signal)],
       [[test.logs, test.verbs], () => logsCard(test), keepPlaceInLog],
       [[test.can_replay], () => new WaveCard(test, signal).element],
