@@ -144,7 +144,8 @@ Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
 
 Result<> CommandAttempt::LogTimeout(const CommandOutcome& outcome) {
   const bool is_stopped = outcome.ending == Ending::kTimedOut;
-  if (!is_timeout_open_) return is_stopped && outcome.calls != logged_.slices ? LogLacksTimeout(id_) : Result<>();
+  const bool has_outrun_log = is_stopped && outcome.calls != logged_.slices && debugger() == nullptr;
+  if (!is_timeout_open_) return has_outrun_log ? LogLacksTimeout(id_) : Result<>();
   const TimeoutMark own = {.slices = is_stopped ? outcome.calls : abi::kNoLimit, .stops_at_next = is_stopped};
   TRY(FollowTimeout(own));
   if (IsDecided(logged_) ? logged_.slices == own.slices : !is_stopped) return {};

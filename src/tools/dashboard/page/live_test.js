@@ -23,9 +23,9 @@ export function renewer(main) {
   };
 }
 
-// The chosen log stays chosen. It follows its end, unless the reader has scrolled away from there.
+// A log that the reader has chosen stays chosen. It follows its end, unless the reader has scrolled away from there.
 export function keepPlaceInLog(old) {
-  const name = old.querySelector('button[aria-pressed=true]')?.textContent;
+  const name = old.querySelector('button ~ button[aria-pressed=true]')?.textContent;
   const text = old.querySelector('.text');
   const top = text && text.scrollTop < 0 ? text.scrollHeight + text.scrollTop : null; // It scrolls from its end.
   return (card) => {

@@ -40,7 +40,7 @@ export function logsCard(test) {
     fill(body, log.error ? h('p.faint', log.error) : textOf(log));
   };
   const tabs = logs.map((log) => h('button.mono', {onclick: () => show(log)}, log.name));
-  fill(body, h('p.faint', has_run_ended || verbs.includes('logs') ? 'The run has no text of it.' : 'None of its text has come yet.'));
+  fill(body, h('p.faint', has_run_ended || (verbs.includes('logs') && !verbs.includes('cancel')) ? 'The run has no text of it.' : 'None of its text has come yet.'));
   if (logs.length > 0) show(logs.find((log) => log.has_error) ?? logs.find((log) => reason?.includes(log.name)) ?? logs[0]);
   return h('section.card', {id: 'log'}, h('div.row', h('h2', 'Log'), size, tabs), body, unread.length > 0 && others(unread, test));
 }
