@@ -46,7 +46,7 @@ def paste_all(browser, folder):
     titles = browser.driver.execute_script("return [...document.querySelectorAll('.command')].map((button) => button.title)")
     by_verb = {re.search(r"\btine (\w+)", title)[1]: title.removeprefix("Click to copy: ") for title in titles}
     env = {"PATH": f"{BUILD / 'bin'}:{os.environ['PATH']}", "HOME": str(folder)}
-    for verb, command in by_verb.items():
+    for verb, command in sorted(by_verb.items(), key=lambda item: "--follow" in item[1]):  # That ends with the cancel.
         words = ["bash", "-c", command + (" -- -batch" if verb == "debug" else "")]
         done = subprocess.run(words, cwd=folder, env=env, stdin=subprocess.DEVNULL, capture_output=True, timeout=TIMEOUT_S)
         # The test fails again, and its job has no earlier run.
@@ -84,13 +84,15 @@ def test_only_commands_that_work_in_any_terminal_are_offered(start_cluster, star
         browser.find(last_part)
         return paste_all(browser, cluster.new_folder())
 
-    assert [offered("run", "0.1"), offered("test", "0.1"), offered("test", "0.0")] == [{"logs"}, {"logs", "rerun"}, set()]
+    assert [offered("run", "0.1"), offered("test", "0.1")] == [{"logs"}, {"debug", "logs", "rerun"}]
     cluster.check("cancel", run)
     assert offered("run", "0.1", "#task .command") == {"debug", "profile", "replay"}
     assert [offered("test", "0.1", "#wave .stack .row"), offered("test", "0.0")] == [{"debug", "logs", "rerun", "why"}, {"debug"}]
     assert offered("test", "0") == {"replay", "logs"}
     refused = cluster("debug", run, "--task", "0", "--", "-batch")
     assert refused.code == 2 and "runs none of the program" in refused.stderr, refused
+    run = start_night(cluster)
+    assert offered("test", "0.0") == {"debug", "cancel", "logs"}
 
 
 def test_each_test_that_hung_has_a_bar_of_its_own(tine, compile_program, browser, tmp_path):
