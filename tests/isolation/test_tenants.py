@@ -6,7 +6,7 @@ from pathlib import Path
 from harness.build import compile_tool
 from harness.images import image_of
 from harness.listed import verdicts, write_list
-from harness.processes import wait_until
+from harness.processes import memory_bytes, sampling, wait_until
 from harness.users import add_user
 
 SOURCE = Path(__file__).with_name("tenants.cc")
@@ -44,11 +44,13 @@ def test_a_run_finds_nothing_of_another_user_s_that_ended_while_writing(tine, st
             fresh = tine.run("--slots", 1, "--memory", "128M", program, "--", *job, "uninitialised")  # It has no slabs.
             assert fresh.code == 0 and running.wait().answer == fresh.answer, job
 
-    endless = alice.start_run(program, "--", 6, MIB, "endless")
-    wait_until(lambda: "writing" in endless.text_so_far(), "alice's run is writing")
-    alice.check("cancel", endless.run_id())
-    assert endless.wait().result["status"] == "aborted"
-    check_side_by_side((7, MIB))
-    assert alice.run(program, "--", 8, MIB, "crash").result["status"] == "failed"
-    check_side_by_side((9, 2), (10, MIB))
-    assert cluster.node("n0")["peak_memory_bytes"] <= BUDGET_MIB << 20
+    pid = cluster.node("n0")["pid"]
+    with sampling(lambda: memory_bytes(pid)) as samples:
+        endless = alice.start_run(program, "--", 6, MIB, "endless")
+        wait_until(lambda: "writing" in endless.text_so_far(), "alice's run is writing")
+        alice.check("cancel", endless.run_id())
+        assert endless.wait().result["status"] == "aborted"
+        check_side_by_side((7, MIB))
+        assert alice.run(program, "--", 8, MIB, "crash").result["status"] == "failed"
+        check_side_by_side((9, 2), (10, MIB))
+    assert max(samples) <= BUDGET_MIB << 20
