@@ -953,6 +953,8 @@ These two are no fault tests, and have had no second reader:
 | `test_looking_inside_a_command_is_refused_by_name` and the test of failed steps no longer expect `debug` to be refused | `test_gdb_on_commands.py` opens both. `peek`, `blame` and `wave` are still refused |
 | `test_reports_offer_gdb_for_a_bench_and_not_for_a_command` is now `..._for_a_command_as_for_a_bench` | Each report must offer `tine debug` for both. The page's `verb` is gone |
 
+A second reader found all three as strict as before. Each refusal that went has a test that opens that case, and the others keep their exit codes and words.
+
 ## Release 0.7.0: JUnit that CI servers read
 
 None is a fault test. Each follows a change that was made on purpose; see [junit.md](junit.md).

@@ -59,9 +59,16 @@ Result<std::optional<CommandSession>> FindCommandToDebug(PastRun& past, const Gd
     return Fail(kBadInput, "task {} has no `{}`", task.ToString(), part);
   }
   if (part.empty() && !setup.command) {
-    if (flags.process.empty()) return std::nullopt;
-    return Fail(kBadInput, "--process is for a command, or with --part for a step, and task {} is neither",
-                task.ToString());
+    if (!flags.process.empty()) {
+      return Fail(kBadInput, "--process is for a command, or with --part for a step, and task {} is neither",
+                  task.ToString());
+    }
+    if (setup.after && reason.starts_with("after failed: ")) {
+      const std::string_view hint =
+          "tine: this is the bench; the test failed in its `after`, which --part after opens\n";
+      asked.on_text(abi::Stream::kStderr, AsBytes(hint));
+    }
+    return std::nullopt;
   }
   if (when.time || when.evaluations) {
     return Fail(kBadInput, "a command has no simulated time that Tine knows of; use --end, or set a breakpoint");

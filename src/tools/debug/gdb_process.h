@@ -33,6 +33,8 @@ class GdbProcess {
   Fd TakeSocket() { return std::move(socket_); }
   // Waits for the user to leave it. Whether it exited with 0.
   bool AwaitSuccess() const { return process_->AwaitSuccess(); }
+  // Any thread may call this.
+  void AskToQuit() const { process_->Signal(SIGTERM); }
 
  private:
   GdbProcess();

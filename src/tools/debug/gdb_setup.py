@@ -6,13 +6,14 @@ import contextlib
 import os
 import re
 import sys
-from typing import Iterator, Set
+from typing import Dict, Iterator
 
 import gdb
 
 LIBRARY_FOLDERS = ("include/tine/", "/include/c++/", "/usr/include/")
 MOST_STEPS_TO_CLOSURE = 1000
 MOST_FRAMES_TO_OWN_CODE = 100
+MOST_COMMAS_IN_PATH = 3
 FIRST_GDB_WITH_DWARF_5 = 10
 GDB_MAJOR = int(re.findall(r"\d+", gdb.VERSION)[0])
 
@@ -311,13 +312,13 @@ def prepare(root: str, program: str) -> None:
     run(f"set sysroot {root}")
     for each in ("remotetimeout unlimited", "breakpoint always-inserted on", "non-stop off"):
         run(f"set {each}")
-    run("file " + re.sub(r"""([\\'"\s])""", r"\\\1", one_line(program)))
+    run("file " + escaped(program))
     load_printers()
 
 
-def one_line(text: str) -> str:
+def escaped(path: str) -> str:
     """gdb would take a second line for another command."""
-    return text.replace("\n", "?")
+    return re.sub(r"""([\\'"\s])""", r"\\\1", path.replace("\n", "?"))
 
 
 @contextlib.contextmanager
@@ -356,17 +357,23 @@ def begin(address, program, way_to_users_code):
 
 
 class CommandFiles:
-    """Has the command's sources copied, since gdb reads only this host's files."""
+    """Has the command's sources copied, since gdb reads only this host's files.
+
+    gdb looks for every source below the root. Otherwise it would follow this host's links, which may have changed since the run."""
 
     def __init__(self, root: str) -> None:
         self.root = root
-        self.asked: Set[str] = set()
-        self.folders: Set[str] = set()
+        self.is_found: Dict[str, bool] = {}
+        self.look_again()
 
-    def copy(self, path: str) -> bool:
-        is_new = path not in self.asked
-        self.asked.add(path)
-        return is_new and ask("copy " + os.fsencode(path).hex()) == "yes"
+    def look_again(self) -> None:
+        """This also makes gdb forget where it has looked."""
+        run(f"set substitute-path / {escaped(self.root)}/")
+
+    def fetch(self, path: str) -> bool:
+        if path not in self.is_found:
+            self.is_found[path] = ask("copy " + os.fsencode(path).hex()) != "no"
+        return self.is_found[path]
 
     def on_new_objfile(self, event: "gdb.NewObjFileEvent") -> None:
         if gdb.selected_thread() is not None:
@@ -374,24 +381,29 @@ class CommandFiles:
                 self.add_sources()
 
     def add_sources(self) -> None:
-        for listed in re.split(r", |\n", run("info sources")):
-            path = listed[len(self.root):] if listed.startswith(self.root) else listed
-            if not path.startswith("/") or path.endswith(":") or not self.copy(path):
-                continue
-            folder = os.path.dirname(path)
-            os.utime(self.root + path, (0, 0))  # Or gdb warns that it is newer than its program.
-            if folder not in self.folders:
-                self.folders.add(folder)
-                run(f'set substitute-path "{folder}" "{self.root}{folder}"')
+        """gdb lists them with commas between, which a name may have too."""
+        for listed in re.split(f"(?:^|, ){re.escape(self.root)}/+", run("info sources"), flags=re.MULTILINE)[1:]:
+            parts = listed.partition("\n")[0].split(", ")
+            for count in range(1, min(len(parts), MOST_COMMAS_IN_PATH + 1) + 1):
+                if self.fetch("/" + ", ".join(parts[:count])):
+                    break
+        self.look_again()
 
-    def show_own_frame(self) -> None:
-        """The newest whose source is among the test's files."""
-        for frame in newest_frames(MOST_FRAMES_TO_OWN_CODE):
-            source = frame.find_sal().symtab
-            if source is not None and source.fullname().startswith(self.root) and is_users(frame):
-                frame.select()
-                break
-        gdb.execute("frame")
+
+def show_frame_with_source() -> None:
+    for frame in newest_frames(MOST_FRAMES_TO_OWN_CODE):
+        if is_users(frame) and os.path.isfile(frame.find_sal().symtab.fullname()):
+            frame.select()
+            break
+    gdb.execute("frame")
+
+
+def find_libraries_without_interpreter() -> None:
+    """A wrapper may run the dynamic linker itself, as in `ld.so --library-path lib vvp`. Then only a symbol leads to its list."""
+    if "is .interp" not in run("info files"):
+        with contextlib.suppress(gdb.error):
+            ask(f"libraries {int(gdb.parse_and_eval('(unsigned long)&_r_debug')):x}")
+            run("sharedlibrary")
 
 
 def run_into_program() -> None:
@@ -405,11 +417,14 @@ def run_into_program() -> None:
 
 
 def begin_command(address: str, root: str, folder_of_relative: str, program: str, way_to_users_code: str) -> None:
+    for name in ("generate-core-file", "gcore"):
+        Needless(name, "a command has no core file; `tine export RUN --task NAME FILE` saves the test for another host")
     run(f"set solib-search-path {root}{folder_of_relative}")
+    files = CommandFiles(root)
     prepare(root, root + program)
     connect(address, way_to_users_code)
     if gdb.selected_thread() is not None:
-        files = CommandFiles(root)
+        find_libraries_without_interpreter()
         gdb.events.new_objfile.connect(files.on_new_objfile)
         files.on_new_objfile(None)
-        files.show_own_frame()
+        show_frame_with_source()

@@ -28,8 +28,10 @@ std::map<int, Known>& AllKnown() {
 bool WritesSoughtText(const Registers& registers, Known& known) {
   const std::uint64_t number = registers[kRax];
   Result<Buffers> buffers = Error(ENOSYS);
-  if (number == SYS_write) buffers = Buffers::Of(registers[kRsi], registers[kRdx], PROT_READ);
-  if (number == SYS_writev) buffers = Buffers::OfVector({registers[kRsi]}, registers[kRdx], PROT_READ);
+  if (number == SYS_write || number == SYS_pwrite64) buffers = Buffers::Of(registers[kRsi], registers[kRdx], PROT_READ);
+  if (number == SYS_writev || number == SYS_pwritev) {
+    buffers = Buffers::OfVector({registers[kRsi]}, registers[kRdx], PROT_READ);
+  }
   while (buffers && buffers->size() > 0) {
     std::string& text = known.last_written += buffers->Take(std::min(buffers->size(), kMiB));
     if (text.contains(SoughtText())) return true;

@@ -215,9 +215,13 @@ Result<std::string> CommandServer::AnswerQuery(std::string_view packet, const At
 // These are for gdb_setup.py.
 Result<std::string> CommandServer::Monitor(std::string_view command, const AttachedProcess& process) {
   if (command == "entry") return fmt::format("{:#x}", TRY(process.FindAuxiliaryValue(AT_ENTRY)));
+  if (Take(command, "libraries ")) {
+    libraries_.SetList(TakeHexField(command));
+    return "";
+  }
   if (!Take(command, "copy ")) return Fail(ErrorKind::kBadInput, "a command has no `monitor` commands");
   const std::string path(AsText(FromHex(command)));
-  return TRY(files_.Copy(process, path, path)) ? "yes" : "no";
+  return TRY(files_.Copy(process, path, path)) ? "yes" : files_.LinkToHost(path) ? "linked" : "no";
 }
 
 }  // namespace tine

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "tools/client/interruption.h"
 #include "tools/debug/command/command_server.h"
 #include "tools/debug/gdb_process.h"
 #include "tools/debug/installed_gdb.h"
@@ -18,13 +19,13 @@ class Replay : public CommandDebugger {
  public:
   explicit Replay(const CommandSession& session) : session_(session) {}
 
-  Result<TaskResult> Run(PastRun& past) {
+  Result<TaskResult> Run(PastRun& past, const std::stop_token& stop) {
     RunContext context = past.context();
     context.command_debugger = this;
     if (session_.part == "before") context.saved_output = nullptr;
     const TaskSpec spec = TRY(past.Reach(session_.task));
     const std::unique_ptr<PastHost> host = past.HostFor(session_.task, {});
-    return TRY(Runner::Create(context))->Run(spec, *host, {});
+    return TRY(Runner::Create(context))->Run(spec, *host, stop);
   }
 
   bool has_stopped() const { return has_stopped_; }
@@ -52,7 +53,7 @@ class FirstReplay final : public Replay {
   using Replay::Replay;
 
   Result<ProcessPlace> FindPlace(PastRun& past) {
-    const Result<TaskResult> result = Run(past);
+    const Result<TaskResult> result = Run(past, {});
     if (!has_seen_enough_) TRY(result);
     if (has_stopped()) return survey_.Choose();
     const std::string what = session_.part.empty() ? "the command" : "its " + session_.part;
@@ -78,12 +79,13 @@ class ReplayWithGdb final : public Replay {
       : Replay(session), place_(std::move(place)), files_(std::move(files)) {}
 
   Result<GdbSessionEnd> Debug(PastRun& past) {
-    Result<TaskResult> result = Run(past);
+    Result<TaskResult> result = Run(past, interruption_.token());
     const bool has_left = !result && result.error().kind == ErrorKind::kCancelled;
     if (server_ && !result && !has_left) server_->Say(result.error().message);
     if (server_) server_->ReportEnd(SIGKILL);
     server_.reset();
     const bool gdb_succeeded = gdb_ && gdb_->AwaitSuccess();
+    if (interruption_.token().stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
     if (has_left) return GdbSessionEnd{gdb_succeeded};
     if (result && !gdb_) return Differ();
     return GdbSessionEnd{gdb_succeeded, TRY(std::move(result))};
@@ -120,6 +122,7 @@ class ReplayWithGdb final : public Replay {
                                   {files_.root(), Libraries::kFolderOfRelative, program,
                                    stop.why == Why::kLoaded && !session_.choice.at_end ? "run_into_program" : "stay"}},
                                  session_.gdb_arguments));
+    on_interruption_.emplace(interruption_.token(), [this] { gdb_->AskToQuit(); });
     Fd socket = gdb_->TakeSocket();
     if (!socket) return GoOnAlone();
     server_.emplace(std::move(socket), place_.process, files_, libraries_);
@@ -145,9 +148,11 @@ class ReplayWithGdb final : public Replay {
 
   const ProcessPlace place_;
   std::uint64_t landmarks_ = 0;
+  Interruption interruption_;  // So that the copies are removed even if the terminal is closed.
   CopiedFiles files_;
   Libraries libraries_{files_};
   std::unique_ptr<GdbProcess> gdb_;
+  std::optional<std::stop_callback<std::function<void()>>> on_interruption_;
   std::optional<CommandServer> server_;  // While gdb is connected.
 };
 
@@ -156,7 +161,8 @@ class ReplayWithGdb final : public Replay {
 Result<GdbSessionEnd> DebugCommand(PastRun& past, const CommandSession& session) {
   TRY(InstalledGdb::Find());  // The replays may be long.
   ProcessPlace place = TRY(FirstReplay(session).FindPlace(past));
-  return ReplayWithGdb(session, std::move(place), TRY(CopiedFiles::Make())).Debug(past);
+  CopiedFiles files = TRY(CopiedFiles::Make(past.saved().manifest().spec.submit_time));
+  return ReplayWithGdb(session, std::move(place), std::move(files)).Debug(past);
 }
 
 }  // namespace tine

@@ -1,7 +1,10 @@
 #include "tools/debug/command/copied_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <array>
 
 #include "base/fd.h"
 
@@ -12,10 +15,11 @@ constexpr std::uint64_t kMostCopiedBytes = std::uint64_t{16} << 30;
 
 }  // namespace
 
-Result<CopiedFiles> CopiedFiles::Make() {
+Result<CopiedFiles> CopiedFiles::Make(std::chrono::milliseconds submit_time) {
   std::error_code error;
   const std::filesystem::path parent = std::filesystem::temp_directory_path(error);
-  return CopiedFiles(TRY(ScratchFolder::In(error ? "/tmp" : std::filesystem::canonical(parent, error))));
+  return CopiedFiles(TRY(ScratchFolder::In(error ? "/tmp" : std::filesystem::canonical(parent, error))),
+                     std::chrono::ceil<std::chrono::seconds>(submit_time).count());
 }
 
 std::optional<std::filesystem::path> CopiedFiles::MakeWayTo(const std::string& name) const {
@@ -48,7 +52,16 @@ Result<bool> CopiedFiles::Copy(const AttachedProcess& process, const std::string
     TRY(file.WriteAt(offset, some));
     offset += some.size();
   }
+  const std::array<timespec, 2> times = {timespec{.tv_sec = date_}, timespec{.tv_sec = date_}};
+  futimens(file.get(), times.data());
   return true;
+}
+
+bool CopiedFiles::LinkToHost(const std::string& name) const {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(name, error)) return false;
+  const std::optional<std::filesystem::path> path = MakeWayTo(name);
+  return path && symlink(name.c_str(), path->c_str()) == 0;
 }
 
 }  // namespace tine

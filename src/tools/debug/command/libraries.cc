@@ -71,7 +71,9 @@ Result<> Libraries::Update(const AttachedProcess& process) {
   for (std::size_t i = 0; address != 0 && i < kMostLibraries; ++i) {
     const link_map entry = TRY(process.Read<link_map>(address)).value_or(link_map());
     Library library = {std::exchange(address, AddressOf(entry.l_next)), entry.l_addr, AddressOf(entry.l_ld)};
-    if (i == 0 || library.dynamic_section == 0) continue;
+    if (library.dynamic_section == 0) continue;
+    // If the dynamic linker is the program, gdb takes the one that it runs for a library.
+    if (i == 0 && TRY(process.NameMappedFile(library.dynamic_section)) == TRY(process.NameProgram())) continue;
     const auto known = std::ranges::find(libraries_, library.entry, &Library::entry);
     library.name = known != libraries_.end() && known->dynamic_section == library.dynamic_section
                        ? known->name

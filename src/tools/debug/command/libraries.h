@@ -17,6 +17,8 @@ class Libraries {
 
   // At first, and after each exec: copies the program and its dynamic linker. Returns the program's path.
   Result<std::string> TakeProgram(const AttachedProcess& process);
+  // Where its r_debug is, for a program whose dynamic section does not say.
+  void SetList(std::uint64_t address) { list_ = address; }
   // Copies those that have been loaded since.
   Result<> Update(const AttachedProcess& process);
   // As of the last Update, for qXfer:libraries-svr4.
