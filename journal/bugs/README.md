@@ -199,10 +199,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W714](W714-a-steps-link-to-an-old-file-is-evidence.md) | A step's link to an old file satisfies `logs` and `expect` | fixed |
 | [W715](W715-a-write-through-a-link-misses-its-file.md) | A bench's write through a link of `before` misses the file | fixed |
 | [W810](W810-gdb-shows-another-source.md) | Gdb shows a source that is not the run's, and says nothing | fixed |
-| [W811](W811-a-commands-core-file-is-broken.md) | `gcore` on a command says that it saved a core file, which no gdb can read | fixed |
 | [W812](W812-no-symbols-under-the-dynamic-linker.md) | A program that a wrapper gives to the dynamic linker has a false backtrace | fixed |
-| [W813](W813-gdb-misses-an-error-line.md) | `debug --end` passes over an error line that was written at an offset | fixed |
-| [W814](W814-gdbs-copies-stay.md) | The copies of a command's files outlast a closed terminal | fixed |
 | [W960](W960-renamed-files-look-new-to-after.md) | `after` finds some files newer than they are | fixed |
 | [W962](W962-a-night-is-its-own-baseline.md) | A gate could pass by comparing a night with itself | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
@@ -382,6 +379,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B731](B731-only-the-first-test-given-up-is-named.md) | Only the first test that is given up is named | fixed |
 | [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
 | [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
+| [B811](B811-a-commands-core-file-is-broken.md) | `gcore` on a command says that it saved a core file, which no gdb can read | fixed |
+| [B813](B813-gdb-misses-an-error-line.md) | `debug --end` passes over an error line that was written at an offset | fixed |
+| [B814](B814-gdbs-copies-stay.md) | The copies of a command's files outlast a closed terminal | fixed |
 | [B900](B900-ci-servers-cannot-read-the-junit.md) | CI servers cannot read the JUnit report | fixed |
 | [B901](B901-all-timeouts-are-one-group.md) | All of a night's timeouts are one group | fixed |
 | [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |

@@ -1,4 +1,4 @@
-# W814: the copies of a command's files outlast a closed terminal
+# B814: the copies of a command's files outlast a closed terminal
 
 **Status:** fixed
 

@@ -1,4 +1,4 @@
-# W811: `gcore` on a command says that it saved a core file, which no gdb can read
+# B811: `gcore` on a command says that it saved a core file, which no gdb can read
 
 **Status:** fixed
 

@@ -1,4 +1,4 @@
-# W813: `debug --end` passes over an error line that was written at an offset
+# B813: `debug --end` passes over an error line that was written at an offset
 
 **Status:** fixed
 
