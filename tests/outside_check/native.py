@@ -18,6 +18,7 @@ from farm import BUILD, shell
 TOOLS = "sh awk cat gzip make mkdir mv rm seq sha256sum sort tee".split()
 COMMANDS, BENCHES = ("threads", "files", "processes", "pipeline"), ("steps", "steps", "trees", "table")
 ENDINGS = {"pass": 8, "frail": 4, "exit": 1, "abort": 1, "known": 2, "worse": 1}
+ENVIRONMENT = {"PATH": "/usr/bin", "LANG": "C"}
 WAIVED = "parity differs"
 MAKEFILE = "all: a.sum b.sum c.sum\n%.sum:\n\t@seq 3000 | sort -r | cat - sim.log | gzip -n | sha256sum > $@\n"
 
@@ -44,7 +45,8 @@ class Test:
             return {"command": [str(chores), *words]}
         if self.way != "steps":
             return {"args": words}
-        before = f"{chores} files {{seed}} {self.blocks // 8} pass | awk '{{ print substr($3, 1, 12) }}' > program.hex; mkdir made; mv mapped made; echo made"
+        before = f"{chores} files {{seed}} {self.blocks // 8} pass | awk '{{ print substr($3, 1, 12) }}' > program.hex"
+        before += "; mkdir made; mv mapped made; echo made"
         after = f"{chores} processes {{seed}} {self.blocks // 8} pass; sort sim.log | sha256sum; rm program.hex; make -s"
         return {"before": before, "args": words, "after": after}
 
@@ -78,8 +80,8 @@ class Linux:
             builds += [f"g++ {flags} -o {folder}/plain{flaw}", f"{BUILD}/bin/tine-c++ {flags} -o {self.bench(flaw)}"]
         shell(" & ".join(builds) + "; wait")
         programs = [str(self.chores), "/bin/sh", *(f"/usr/bin/{tool}" for tool in TOOLS)]
-        libraries = re.findall(r"(/\S+) \(0x", subprocess.run(["ldd", *programs], capture_output=True, text=True, check=True).stdout)
-        subprocess.run([BUILD / "bin/tine", "image", "-o", folder / "tools.img", *{*programs, *libraries}], check=True, capture_output=True)
+        libraries = re.findall(r"(/\S+) \(0x", subprocess.check_output(["ldd", *programs], text=True))
+        subprocess.check_output([BUILD / "bin/tine", "image", "-o", folder / "tools.img", *{*programs, *libraries}], stderr=subprocess.PIPE)
 
     def bench(self, flaw: int) -> Path:
         return self.folder / f"shapes{flaw}"
@@ -123,7 +125,7 @@ class Linux:
         for part in filter(None, [parts.get("before"), main, parts.get("after")]):
             words = ["/bin/sh", "-c", part] if isinstance(part, str) else [*part, *more]
             words = [word.replace("{seed}", str(test.seed)) for word in words]
-            done = subprocess.run(words, cwd=folder, env={"PATH": "/usr/bin", "LANG": "C"}, capture_output=True, text=True, stdin=subprocess.DEVNULL, check=False)
+            done = subprocess.run(words, cwd=folder, env=ENVIRONMENT, capture_output=True, text=True, input="", check=False)
             text, errors, code = text + done.stdout, errors + done.stderr, done.returncode
             if code or "%Error" in text:
                 break
@@ -131,10 +133,10 @@ class Linux:
         verdict = "failed" if code or unwaived else "waived" if WAIVED in text else "passed"
         (folder / "stdout.log").write_text(text)
         (folder / "stderr.log").write_text(errors)
-        read = lambda name: (folder / name).read_text() if (folder / name).exists() else ""
-        points = dict(re.findall(r"\x01l\x02(\d+).*' (\d+)", read("coverage.dat")))
-        files = dict(_hashes(folder).items() - given.items())
-        return {"way": test.way, "verdict": verdict, "error": (unwaived or [""])[0], "text": text, "log": read("sim.log"), "files": files, "points": points}
+        log, coverage = (file.read_text() if file.exists() else "" for file in (folder / "sim.log", folder / "coverage.dat"))
+        points = dict(re.findall(r"\x01l\x02(\d+).*' (\d+)", coverage))
+        files, error = dict(_hashes(folder).items() - given.items()), (unwaived or [""])[0]
+        return {"way": test.way, "verdict": verdict, "error": error, "text": text, "log": log, "files": files, "points": points}
 
     @staticmethod
     def _summed(folder: Path, results: dict[str, Any]) -> str | None:

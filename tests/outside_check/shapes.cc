@@ -5,12 +5,16 @@
 #define FORKS 1
 #endif
 
+#ifndef FLAW
+#define FLAW 0
+#endif
+
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <fstream>
 #include <map>
 #include <numeric>
-#include <bit>
 #include <vector>
 
 #include "chain.h"
@@ -100,7 +104,8 @@ class Shapes {
     std::iota(order.begin(), order.end(), 0);
     std::ranges::sort(order, {}, [&](u64 slice) { return Mix(chain + slice); });
     Each(kSlices, [&](u64 i) {
-      for (u64 at = 0; at < kWords; ++at) sums[i] += next_[i * kWords + at] = Mix(now_[order[i] * kWords + at] + i + at);
+      for (u64 at = 0; at < kWords; ++at)
+        sums[i] += next_[i * kWords + at] = Mix(now_[order[i] * kWords + at] + i + at);
     });
     now_.swap(next_);
     return Fold(sums);

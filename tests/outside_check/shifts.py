@@ -19,6 +19,7 @@ faults.FAMILIES |= {
     "seven": ["one_host_stays_down", "three_members_down"],  # Of twelve or more.
 }
 SEAT_LIMIT_S = 150
+RESUMED = r"run (\w+): task (\S+) goes on from its checkpoint on (\w+), after ([\d.]+) s"
 
 
 class Shifts(upgrades.Upgrades):
@@ -31,7 +32,8 @@ class Shifts(upgrades.Upgrades):
             assert self.admin.tine("cluster", "add-pool", "--pool", "spot", "--size", 50)["code"] == 0
         for index in range(count):
             (folder := self.farm.folder / f"transients/t{index}").mkdir(parents=True)
-            node = Node(f"t{index}", *self.farm.router.attach(100 + index), folder, self.farm.tools, False, self.farm.tine)
+            address, enter = self.farm.router.attach(100 + index)
+            node = Node(f"t{index}", address, enter, folder, self.farm.tools, False, self.farm.tine)
             node.flags = ["--transient", self.farm.dir / "users/spot", "--data-dir", folder, *self.farm.resources]
             node.start()
             self.transients.append(node)
@@ -39,8 +41,7 @@ class Shifts(upgrades.Upgrades):
     def note_resumptions(self) -> None:
         super().note_resumptions()
         for node in self.transients:
-            said = re.findall(r"run (\w+): task (\S+) goes on from its checkpoint on (\w+), after ([\d.]+) s", (node.folder / "log").read_text())
-            for run, task, source, work_s in said:
+            for run, task, source, work_s in re.findall(RESUMED, (node.folder / "log").read_text()):
                 self.recorder.write("resumed", run=run, task=task, node=node.name, source=source, work_s=float(work_s))
 
     def _amid_a_suite(self, strike: Callable[[suites.Planner, str, list[str]], Any]) -> None:
@@ -83,9 +84,8 @@ class Shifts(upgrades.Upgrades):
         """Tests are cancelled just before nodes go, or while they are away."""
 
         def cancel(client: suites.Planner, run: str, running: list[str]) -> None:
-            for name in running[:1]:
-                client.cancel_test(run, name)
-            self._strike("cancel_amid_a_suite", run, lambda: [client.cancel_test(run, name) for name in running[1:3]])
+            client.cancel_tests(run, *running[:1])
+            self._strike("cancel_amid_a_suite", run, lambda: client.cancel_tests(run, *running[1:3]))
 
         self._amid_a_suite(cancel)
 

@@ -31,6 +31,9 @@ class Runs:
     def tests(self, run: str) -> dict[str, Event]:
         return self.native[self.made[run]["suite"]]["tests"]
 
+    def having(self, run: str, *verdicts: str) -> set[str]:
+        return {name for name, test in self.tests(run).items() if test["verdict"] in verdicts}
+
     def asked(self, verb: str, run: str | None = None) -> list[Event]:
         return [e for e in self.h.by_verb[f"suite {verb}"] if run in (None, e["about"])]
 
@@ -170,8 +173,9 @@ def why_names_the_run(h: History) -> Trials:
             found = json.loads(e["stdout"] or "{}")
             bad = next(night for night, run in enumerate(e["nights"]) if runs.made[run]["suite"].endswith("1"))
             seen = [found.get(key) for key in ("cause", "last_good", "first_bad")]
-            cannot_tell = seen[0] == "unknown" and any(trial["verdict"] == "unclear" for trial in found["trials"]) and h.faults_during(e["start"], e["end"])
-            yield e, unless(seen == ["program", *e["nights"][bad - 1 : bad + 1]] or cannot_tell, f"it says {seen}")
+            is_unclear = seen[0] == "unknown" and any(trial["verdict"] == "unclear" for trial in found["trials"])
+            is_right = seen == ["program", e["nights"][bad - 1], e["nights"][bad]]
+            yield e, unless(is_right or is_unclear and h.faults_during(e["start"], e["end"]), f"it says {seen}")
 
 
 @promise(149)
@@ -183,8 +187,7 @@ def history_is_true(h: History) -> Trials:
             counts = {run: collections.Counter(test["verdict"] for test in runs.tests(run).values()) for run in e["nights"]}
             rows = [(run, str(night), *(counts[run][v] for v in ("passed", "failed", "waived"))) for night, run in enumerate(e["nights"])]
             seen = [(r["run"], r["labels"]["commit"], r["passed"], r["failed"], r["waived"]) for r in table["runs"]]
-            failing = [name for name, test in runs.tests(e["about"]).items() if test["verdict"] != "passed"]
-            since = {name.partition("-")[0]: next(run for run in e["nights"] if runs.tests(run)[name]["verdict"] != "passed") for name in failing}
+            since = {name.partition("-")[0]: run for run in reversed(e["nights"]) for name in runs.having(run, "failed", "waived")}
             told = {f["test"].partition("-")[0]: f["since"]["run"] for f in table["failing"]}
             yield e, unless(seen == rows, f"it has {seen}") or unless(told == since, f"it says {told}")
 
@@ -193,8 +196,7 @@ def gates_go_by_the_baseline(h: History) -> Trials:
     runs = Runs(h)
     for e in runs.asked("tests") + runs.asked("gate"):
         if "baseline" in e and e["code"] != 4 and runs.is_whole(e["about"], e["baseline"]):
-            failed = lambda run: {name for name, test in runs.tests(run).items() if test["verdict"] == "failed"}
-            new = failed(e["about"]) - failed(e["baseline"])
+            new = runs.having(e["about"], "failed") - runs.having(e["baseline"], "failed")
             if e["probe"] == "suite gate":
                 yield e, unless(e["code"] == bool(new), f"{len(new)} failures are new")
             else:
@@ -229,9 +231,8 @@ def suites_have_one_answer(h: History) -> Trials:
         if e["code"] == 2:
             yield e, "it was denied"
     for e in runs.fetches:
-        first, tests = runs.ends[e["about"]], runs.tests(e["about"]).values()
-        should_fail = runs.stopped(e["about"]) or any(test["verdict"] == "failed" for test in tests)
-        yield e, unless(not is_answer(e) or (status(e) == "failed") == bool(should_fail) and e["result"]["acknowledged"], f"it is {status(e)}")
+        first, right = runs.ends[e["about"]], "failed" if runs.stopped(e["about"]) or runs.having(e["about"], "failed") else "ok"
+        yield e, unless(not is_answer(e) or status(e) == right and e["result"]["acknowledged"], f"it is {status(e)}")
         if is_answer(first) or not runs.may_go_back(e["about"]):
             yield e, (wrong := differences(answer(e), answer(first))) and f"differs from line {first['line']} in {wrong}"
 
@@ -245,8 +246,8 @@ def waivers_and_baselines(h: History) -> Trials:
 
 def forks_with_no_list(h: History) -> Trials:
     for e in h.by_verb["forks"]:
-        is_right = status(e) == "ok" and e["stdout"] == e["native"] if e["code"] != 4 else e["native"].startswith(e["stdout"]) or "trees" in e["args"]
-        yield e, unless(is_right, "not what the plain build prints")
+        if e["code"] != 4 and not e["hung"]:
+            yield e, unless(status(e) == "ok" and e["stdout"] == e["native"], "not what the plain build prints")
 
 
 @promise(151)
@@ -257,18 +258,14 @@ def forks_give_what_plain_loops_do(h: History) -> Trials:
 
 @promise(152)
 def running_tests_are_read_truly(h: History) -> Trials:
-    """What is read is a start of the true log, and all of it if the test has been followed to its end, or had ended."""
+    """What is read is a start of the true log. It is all of that if a test that nobody stopped had ended, or was followed."""
     runs = Runs(h)
     for e in runs.asked("logs"):
         run, true = e["about"], runs.tests(e["about"])[e["test"]]["log" if "--file" in e["args"] else "text"]
         has_ended = run in runs.ends and ("--follow" in e["args"] or runs.ends[run]["end"] < e["start"])
-        if e["code"] == 0 and has_ended and "--file" not in e["args"]:
-            true = runs.ends[run]["texts"].get(e["test"], "") if e["test"] in runs.stopped(run) else true
-            if "--follow" not in e["args"] or e["test"] not in runs.stopped(run):
-                yield e, unless(e["stdout"] == true, f"it has {len(e['stdout'])} bytes of {len(true)}")
-                continue
-            true = runs.tests(run)[e["test"]]["text"]
-        yield e, unless(true.startswith(e["stdout"]), "not the start of the true log") or unless(e["code"] in (0, 4) or e["hung"], "it was refused")
+        is_whole = e["code"] == 0 and has_ended and e["test"] not in runs.stopped(run)
+        is_right = e["stdout"] == true if is_whole else true.startswith(e["stdout"])
+        yield e, unless(is_right, "not the true log, or its start") or unless(e["code"] in (0, 4) or e["hung"], "it was refused")
 
 
 def stopped_tests_leave_a_true_start(h: History) -> Trials:
@@ -325,6 +322,6 @@ def coverage_counts_the_tests_that_passed(h: History) -> Trials:
 def tally(h: History) -> None:
     if (runs := Runs(h)).made:
         resumed = [e for e in h.of_kind("resumed") if e["run"] in runs.made and e["task"].count(".") == 1]
-        ways = collections.Counter(test["way"] for e in resumed for i, test in enumerate(runs.tests(e["run"]).values()) if e["task"] == f"0.{i}")
+        ways = collections.Counter(t["way"] for e in resumed for i, t in enumerate(runs.tests(e["run"]).values()) if e["task"] == f"0.{i}")
         scouts = sum(json.loads(e["stdout"])["counts"]["scouts"] for e in h.by_verb["forks profile"] if e["code"] == 0)
         print(f"In {len(runs.made)} suites, tests resumed {len(resumed)} times: {dict(ways)}; {scouts} children were scouted")

@@ -67,10 +67,11 @@ class Planner(clients.Client):
     def follow(self, run: str, test: native.Test) -> None:
         faults.beside(lambda: self.about("logs", run, "--task", test.name, "--follow", test=test.name))
 
-    def cancel_test(self, run: str, name: str) -> None:
-        for _ in range(3):
-            if self.about("cancel", run, "--task", name, "--json", test=name)["code"] != 4:
-                break
+    def cancel_tests(self, run: str, *names: str) -> None:
+        for name in names:
+            for _ in range(3):
+                if self.about("cancel", run, "--task", name, "--json", test=name)["code"] != 4:
+                    break
 
     def do_run_suite(self) -> None:
         suite, tests = self.draw_suite(LONG)
@@ -84,7 +85,7 @@ class Planner(clients.Client):
         suite, tests = self.draw_suite(LONG)
         if run := self.submit(suite):
             for _ in range(2):
-                self.cancel_test(run, self.rng.choice([*self.watch(run, self.rng.uniform(0, 5)), self.rng.choice(tests).name]))
+                self.cancel_tests(run, self.rng.choice([*self.watch(run, self.rng.uniform(0, 5)), self.rng.choice(tests).name]))
             if self.finish(run):
                 self.about("replay", run, "--batch")
 
