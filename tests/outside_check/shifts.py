@@ -12,7 +12,7 @@ import upgrades
 from farm import Node, until
 
 faults.FAMILIES |= {
-    "suites": [f"{way}_amid_a_suite" for way in "kill strike pause cut restart cancel abort preempt".split()],
+    "suites": [f"{way}_amid_a_suite" for way in "kill strike pause cut restart cancel set_back abort preempt".split()],
     "transients": ["transients_vanish", "transients_leave", "transient_stalls"],  # With --transient.
     "queue": ["crowd_of_lists"],
     "seats": ["member_is_replaced"],  # Of six nodes or more.
@@ -88,6 +88,19 @@ class Shifts(upgrades.Upgrades):
             self._strike("cancel_amid_a_suite", run, lambda: client.cancel_tests(run, *running[1:3]))
 
         self._amid_a_suite(cancel)
+
+    def set_back_amid_a_suite(self) -> None:
+        """Tests are read, and lose their nodes. They are cancelled before they have caught up with what was read."""
+
+        def set_back(client: suites.Planner, run: str, running: list[str]) -> None:
+            for name in running:
+                client.about("logs", run, "--task", name, test=name)
+            with self.fault("kill", nodes := self.pick(2, self.others(self._lead_of(run)))):
+                self.stop(nodes)
+                self.start(nodes)
+                client.cancel_tests(run, *running)
+
+        self._amid_a_suite(set_back)
 
     def abort_amid_a_suite(self) -> None:
         def abort(client: suites.Planner, run: str, _: object) -> None:
