@@ -86,6 +86,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md) | A kill loses a local run's saved tasks while its answer is taking their room | fixed |
 | [L680](L680-two-rounds-clear-four-laggards.md) | Two rounds of reports could clear a quorum of members that lack a commit | fixed |
 | [L681](L681-a-promoted-learner-hides-its-log.md) | A member that had just been promoted hid its log after a power cut | fixed |
+| [L970](L970-a-stopped-test-can-keep-less-than-was-shown.md) | A stopped test can keep less text than was shown of it | open |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -316,7 +317,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H668](H668-a-stray-exit-aborts-the-job.md) | A stray value in a task's exit aborted its job | fixed |
 | [H669](H669-a-slow-founder-calls-for-recover.md) | A new cluster whose first etcd was slow to start called for `recover` | fixed |
 | [H670](H670-a-leads-memory-behind-a-late-child.md) | A lead's memory can rise too far behind a late child | open |
-| [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | open |
+| [H682](H682-a-transient-node-that-nobody-can-dial.md) | A transient node that nobody can dial is listed, and says nothing | fixed |
 | [H700](H700-a-rerun-that-hangs-is-never-stopped.md) | A rerun that hangs is neither timed out nor aborted | open |
 | [H730](H730-sound-tests-given-up-for-the-spill-of-ended-ones.md) | Sound tests are given up for the spill of those that have ended | fixed |
 | [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) | A loop of joins outlasts its `timeout` thousands of times over | fixed |

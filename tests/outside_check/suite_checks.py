@@ -265,7 +265,19 @@ def running_tests_are_read_truly(h: History) -> Trials:
         has_ended = run in runs.ends and ("--follow" in e["args"] or runs.ends[run]["end"] < e["start"])
         is_whole = e["code"] == 0 and has_ended and e["test"] not in runs.stopped(run)
         is_right = e["stdout"] == true if is_whole else true.startswith(e["stdout"])
-        yield e, unless(is_right, "not the true log, or its start") or unless(e["code"] in (0, 4) or e["hung"], "it was refused")
+        is_stopped = run not in runs.ends or e["test"] in runs.stopped(run)
+        has_none = "has no file" in e["stderr"] and "--file" in e["args"] or "with no text of test" in e["stderr"] and is_stopped
+        yield e, unless(is_right, "not the true log, or its start") or unless(e["code"] != 2 or has_none, "it was refused")
+
+
+@promise(157)
+def shown_text_is_kept(h: History) -> Trials:
+    """By a test that is cancelled, or whose run is aborted."""
+    runs = Runs(h)
+    for e in runs.asked("logs"):
+        if (run := e["about"]) in runs.ends and e["test"] in runs.stopped(run) and "--file" not in e["args"] and not runs.may_go_back(run):
+            kept = runs.ends[run]["texts"].get(e["test"], "")
+            yield e, unless(kept.startswith(e["stdout"]), f"it showed {len(e['stdout'])} bytes, and {len(kept)} are kept")
 
 
 def stopped_tests_leave_a_true_start(h: History) -> Trials:

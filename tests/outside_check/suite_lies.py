@@ -54,6 +54,7 @@ LIES: dict[Any, tuple[int, Lie]] = {
     checks.forks_give_what_plain_loops_do: (151, files("/sim.log")),
     checks.forks_with_no_list: (151, text("block 1 ", "block 1 1")),
     checks.running_tests_are_read_truly: (152, text("block 0", "block 0 0\nblock 0")),
+    checks.shown_text_is_kept: (157, lambda e: e.update(stdout=e["stdout"] + "more")),
     checks.cancels_hold: (153, other_reply_to_a_cancel),
     checks.stopped_tests_leave_a_true_start: (153, lambda e: e["texts"].update(dict.fromkeys(e["cases"], "false"))),
     checks.runs_stop_only_after_their_failures: (154, lambda e: e["cases"].update(dict.fromkeys(e["cases"], "error"))),
