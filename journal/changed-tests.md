@@ -969,3 +969,9 @@ With [running tests that can be read](live-tests.md):
 |---|---|
 | `test_an_ended_tests_text_can_be_read_while_others_run` expects the running test's text, in place of the refusal "has not ended" | That is the new behaviour. The refusal of a test that does not exist is as it was |
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `debug` for a failed test while its run goes on, and `debug`, `cancel` and `logs --follow` for a running one, where it expected nothing | Those now work. Each is still pasted and must succeed; the running test's are tried on a second run, since the cancel ends it |
+
+## What a replay of one task may leave out
+
+| Change | Why it is as strict |
+|---|---|
+| The outside judge's P44 accepts "not compared" only for an append or a conflict that its model has. Its P10, P35 and P37 no longer take just those replies for a denial | P44 accepted any omission. The others failed on the exit code 2 that replay.md promises. See [the runs](promise-runs.md#commands-steps-transient-nodes-and-the-tools-of-a-night) |
