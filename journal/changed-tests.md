@@ -954,3 +954,7 @@ None is a fault test. Each follows a change that was made on purpose; see [junit
 | Two tests in `test_reports_of_tests.py` read `new` from each case's text, and read it from a property | The schema forbids properties in a case. They demand the same values, in the same order |
 | `test_the_command_in_a_junit_report_names_the_cluster` takes the command from the last line of the failure's text, and took the whole text | The reason now comes before it |
 | `test_a_junit_report_may_be_larger_than_memory` demands both ends of each of 50 texts, and 27 to 30 MB in all. It demanded all 50 MB | The file is now under 30 MB. The workload and the bound on memory are the same, but the report alone no longer nears that bound |
+
+A second reader found the first two changes as strict as before. **The third was weaker, and has been mended**: a writer that held the whole report would have passed.
+The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB. That edit has had no reader but its author.
+The same reader found the three changes above this section right: each follows a command that now works, and the tests that replace them are stricter.

@@ -382,6 +382,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |
 | [B903](B903-the-page-hides-what-was-sought.md) | The page hides the test or the error that was sought | fixed |
 | [B904](B904-a-hierarchical-build-has-no-waveform.md) | A hierarchical build has no waveform | fixed |
+| [B905](B905-an-unchanged-image-fails-its-expect.md) | A test that expects its image to be unchanged fails | fixed |
+| [B906](B906-an-image-comes-back-over-an-output.md) | An image comes back over the output that replaced it | fixed |
+| [B907](B907-the-bundle-has-no-pretty-printers.md) | The bundle's `tine debug` needs Debian's pretty-printers | fixed |
 | [B921](B921-a-home-on-nfs-served-one-host.md) | With a home folder on NFS, Tine worked on one host only | fixed |
 | [B922](B922-remedies-that-could-not-help.md) | Three remedies could not help | fixed |
 | [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |

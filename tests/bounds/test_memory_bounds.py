@@ -1,5 +1,6 @@
 """--memory bounds what lies outside tasks too: evicted text, reports, pipes, given logs and the steps of a replay."""
 
+import json
 import os
 import subprocess
 from xml.etree import ElementTree
@@ -44,11 +45,22 @@ def test_text_that_has_been_spilled_leaves_no_holes_in_the_heap(tine, compile_pr
 
 
 def test_a_junit_report_may_be_larger_than_memory(tine, compile_program, tmp_path):
-    outcome = within_budget(tine, "run", "--junit", tmp_path / "junit.xml", compile_program(PRINTS), "--", 50, 1000)
+    flags = "--junit", tmp_path / "junit.xml", "--result", tmp_path / "result.json"
+    outcome = within_budget(tine, "run", *flags, compile_program(PRINTS), "--", 50, 1000)
     assert outcome.code == 0, outcome
     texts = [case.findtext("system-out") for case in ElementTree.parse(tmp_path / "junit.xml").iter("testcase")]
     assert [(int(text[990:1000]), int(text[-1000:-10], 16), int(text[-10:])) for text in texts] == [(i, 999, i) for i in range(50)]
     assert 27_000_000 < sum(map(len, texts)) < (tmp_path / "junit.xml").stat().st_size < 30_000_000
+
+    # A report of that size would fit beside the run. So it is written again, to a pipe that holds up its writer.
+    run = json.loads((tmp_path / "result.json").read_text())["run"]
+    reader, writer = os.pipe()
+    with open(reader, "rb") as pipe:
+        running = tine.start("wait", run, "--junit", f"/dev/fd/{writer}", pass_fds=[writer], keep_stdout=False)
+        os.close(writer)
+        pieces = [(piece, memory_bytes(running.pid)) for piece in iter(lambda: pipe.read(1 << 20), b"")]
+    assert running.wait().code == 0 and b"".join(piece for piece, _ in pieces) == (tmp_path / "junit.xml").read_bytes()
+    assert 0 < max(held for _, held in pieces) < sum(map(len, texts)) / 2
 
 
 def test_a_junit_report_keeps_characters_that_lie_across_chunks(tine, compile_program, tmp_path):

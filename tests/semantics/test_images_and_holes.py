@@ -6,11 +6,12 @@ import subprocess
 import pytest
 
 from harness.images import shell_image
-from harness.listed import write_list
+from harness.listed import by_name, write_list
 
 # Each argument is one thing to do with card.img, which is open twice: VERB,DESCRIPTOR,OFFSET.
 CARD = r"""
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -43,6 +44,17 @@ int main(int argc, char** argv) {
     if (verb == "resize") result = ftruncate(file, status.st_size + 1 + at % 7) + ftruncate(file, 1 + at);
     if (verb == "unlink") result = unlink("card.img");
     if (verb == "rename") result = rename("card.img", "moved.img");
+    if (verb == "allocate") result = posix_fallocate(file, 0, status.st_size + 1 + at);
+    if (verb == "lock") result = flock(file, LOCK_SH) + posix_fallocate(file, 0, 1);
+    if (verb == "append") result = fcntl(file, F_SETFL, O_APPEND) + write(file, "APPE", 4);
+    if (verb == "cut") result = truncate("card.img", at);
+    if (verb == "stream" || verb == "scan") {
+      FILE* stream = fdopen(dup(file), "r+");
+      result = fseek(stream, at, SEEK_SET);
+      result += verb == "scan" ? fgetc(stream) : fputs("STRE", stream) < 0;
+      fflush(stream);
+      fclose(stream);
+    }
     if (verb == "child") InChild([=] { write(file, "CHIL", 4); });
     if (verb == "map" || verb == "copy") {
       char* mapped = static_cast<char*>(mmap(nullptr, 1, PROT_READ, verb == "map" ? MAP_SHARED : MAP_PRIVATE, file, 0));
@@ -54,8 +66,8 @@ int main(int argc, char** argv) {
   }
 }
 """
-READS = ["read", "pread", "seek", "sync", "reopen", "copy"]
-CHANGES = ["write", "pwrite", "resize", "unlink", "rename", "map"]
+READS = ["read", "pread", "seek", "sync", "reopen", "copy", "lock", "scan"]
+CHANGES = ["write", "pwrite", "resize", "unlink", "rename", "map", "allocate", "append", "cut", "stream"]
 
 # Arguments: the file's size, and then the offsets at which it is written.
 SPARSE = r"""
@@ -104,6 +116,32 @@ def test_tests_share_an_image_that_their_boot_has_opened(tine, compile_program, 
     tests = {"reads": ["pread,0,2"], "writes": ["pwrite,0,2", "pread,1,0"]}
     ran = tine.run("--tests", write_list(tmp_path, tests, files={"card.img": "card.img"}, branch_at="call"), compile_program(source))
     assert ran.code == 0 and {name: data for name, data in ran.files.items() if "img" in name} == {"writes/card.img": b"01PWRI6789"}, ran
+
+
+@pytest.mark.parametrize("opener", ["test", "boot", "boot, which closes it"])
+def test_an_image_that_was_only_read_is_still_judged(opener, tine, compile_program, tmp_path):
+    (tmp_path / "card.img").write_bytes(b"BLANK CARD\n")
+    (tmp_path / "other.img").write_bytes(b"BLANK DISK\n")
+    source, top = CARD, {}
+    if opener != "test":
+        closing = "close(files[0]); close(files[1]);" if "closes" in opener else ""
+        source = CARD.replace("int main", 'extern "C" void tine_branch();\nint main')
+        source, top = source.replace("  for (int i = 1;", f"  {closing} tine_branch();\n  for (int i = 1;"), {"branch_at": "call"}
+    judged = {"protected": {"expect": {"card.img": "card.img"}}, "differs": {"expect": {"card.img": "other.img"}},
+              "searched": {"logs": ["card.img"], "pass": "BLANK"}, "globbed": {"logs": ["*.img"], "fail": "BLANK"}}
+    tests = {name: {"args": ["pread,0,2"], **keys} for name, keys in (judged | {"unjudged": {}}).items()}
+    ran = tine.run("--tests", write_list(tmp_path, tests, files={"card.img": "card.img"}, **top), compile_program(source))
+    reasons = {name: (test["reason"] or "")[:20] for name, test in by_name(tine, ran.result["run"]).items()}
+    assert reasons == dict.fromkeys(tests, "") | {"differs": "card.img differs at ", "globbed": "a line matches fail:"}
+    assert {name for name in ran.files if "img" in name} == {f"{name}/card.img" for name in judged}
+
+
+def test_an_output_that_replaces_an_open_image_is_kept(tine, compile_program, tmp_path):
+    (tmp_path / "card.img").write_bytes(b"0123456789")
+    source = CARD.replace("  for (int i = 1;", '  tine::output("card.img", std::as_bytes(std::span("result", 6)));\n  for (int i = 1;')
+    tests = {"writes": ["pwrite,0,4"], "reads": ["pread,0,0"]}
+    ran = tine.run("--tests", write_list(tmp_path, tests, files={"card.img": "card.img"}), compile_program(source))
+    assert ran.code == 0 and (ran.files["writes/card.img"], ran.files["reads/card.img"]) == (b"resuPWRI", b"result"), ran
 
 
 def test_a_commands_image_is_an_output_just_if_it_was_changed(tine, tmp_path):

@@ -86,6 +86,18 @@ def test_the_readmes_job_needs_no_header_or_library_of_the_hosts(bundle, tine, t
         assert "$var" in (tmp_path / "failure.vcd").read_text()
 
 
+def test_gdb_prints_containers_with_the_bundles_own_printers(bundle, compile_program, tmp_path):
+    program = compile_program("""
+#include <string>
+#include <vector>
+int main() { std::string word = "carry"; std::vector<int> lanes = {4, 2}; abort(); }""", "-O0", "-g")
+    commands = "print word", "print lanes", "python import libstdcxx; print(libstdcxx.__path__)"
+    with Tine(tmp_path / "bundled", bundle / "bin/tine") as bundled:
+        flags = (word for command in commands for word in ("-ex", command))
+        shown = bundled.check("debug", bundled.run(program).result["run"], "--task", "0", "--end", "--", "-batch", *flags)
+    assert '= "carry"' in shown and "capacity 2 = {4, 2}" in shown and f"{bundle.resolve()}/lib/tine/root/" in shown
+
+
 def test_what_it_starts_gets_none_of_its_libraries_and_it_has_every_licence(bundle, compile_program, tmp_path):
     (tmp_path / "bin").mkdir()
     write_script(tmp_path / "bin/gdb", f"(env; cat /proc/$$/maps) > {tmp_path}/seen")

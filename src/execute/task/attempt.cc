@@ -270,7 +270,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kListFiles:
       return AnswerWithList(TRY(file_calls_.ListFiles(TRY(guest_.Read<abi::Folder>(arguments)))));
     case kLookUp:
-      return file_calls_.LookUp(TRY(guest_.Read<abi::LookUp>(arguments)));
+      return file_calls_.LookUp(TRY(guest_.Read<abi::LookUp>(arguments)), test_);
     case kListFolder:
       return AnswerWithList(TRY(file_calls_.ListFolder(TRY(guest_.Read<abi::LookUp>(arguments)))));
     case kNoteTold:

@@ -1,6 +1,18 @@
 #include "execute/task/file_calls.h"
 
+#include "abi/judged_files.h"
+#include "base/glob.h"
+#include "execute/task/test_part.h"
+
 namespace tine {
+namespace {
+
+bool IsJudged(const std::string& name, const TestPart& test) {
+  const auto names_it = [&](const std::string& log) { return log == name || MatchesGlob(log, name); };
+  return test.setup().expect.contains(name) || std::ranges::any_of(test.FillInSeed(test.setup().logs), names_it);
+}
+
+}  // namespace
 
 Result<std::uint64_t> FileCalls::FindInput(Address arguments) {
   const AddressMap::Input* input =
@@ -17,8 +29,9 @@ Result<std::vector<std::string>> FileCalls::ListFiles(abi::Folder folder) {
   return names;
 }
 
-Result<std::uint64_t> FileCalls::LookUp(const abi::LookUp& wanted) {
+Result<std::uint64_t> FileCalls::LookUp(const abi::LookUp& wanted, const TestPart& test) {
   const std::string name = TRY(guest_.ReadName(wanted.name));
+  if (wanted.folder == abi::kJudgedFolder) return IsJudged(name, test) ? abi::LookUp::kFile : abi::LookUp::kNothing;
   return wanted.folder == abi::Folder::kIn ? map_.LookUpInput(name) : TRY(files_.LookUp(name));
 }
 

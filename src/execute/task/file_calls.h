@@ -5,6 +5,8 @@
 
 namespace tine {
 
+class TestPart;
+
 // Serves a task's calls about its inputs, outputs and scratch files. abi/calls.h describes each.
 class FileCalls {
  public:
@@ -13,7 +15,7 @@ class FileCalls {
 
   Result<std::uint64_t> FindInput(Address arguments);
   Result<std::vector<std::string>> ListFiles(abi::Folder folder);
-  Result<std::uint64_t> LookUp(const abi::LookUp& wanted);
+  Result<std::uint64_t> LookUp(const abi::LookUp& wanted, const TestPart& test);
   Result<std::vector<std::string>> ListFolder(const abi::LookUp& wanted);
   // For any call that takes a FileAccess.
   Result<std::uint64_t> Access(abi::Call call, const abi::FileAccess& access);

@@ -9,6 +9,7 @@
 #include "toolchain/guest/environment.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/passed_names.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
@@ -89,6 +90,7 @@ void Branch() {
   if (difference) Refuse(*difference, "branch earlier, or put this test in a list without branch_at");
   if (ClockName() != clock) Refuse("its clock is not the boot's", "with branch_at, name the clock only at the top");
   CheckBootsNumbersAreShared();
+  CopyJudgedOfBoot();
   if (ThisTest().has_other_seeds != 0 && (in_boot.drew || BootHadItsSeed())) MixLaterSeeds();
   WatchThisTest();
   ResumeTimers();

@@ -74,8 +74,11 @@ Result<std::unique_ptr<GdbProcess>> GdbProcess::Start(const Setup& setup, const 
     relayed = Fd(ends[1]);
   }
   // The words may be a command's, and have any bytes.
-  std::string call = fmt::format("python tine = {{}}; exec(open('{}').read(), tine); tine['{}']('{}'",
-                                 gdb->setup_->path(), setup.function, relayed ? kRelay : TRY(rendezvous.Listen()));
+  const std::string root = SupportFile("root");
+  std::string call = fmt::format(
+      "python tine = {{}}; exec(open('{}').read(), tine); tine['root_of_bundle'] = tine['from_hex']('{}'); "
+      "tine['{}']('{}'",
+      gdb->setup_->path(), ToHex(AsBytes(root)), setup.function, relayed ? kRelay : TRY(rendezvous.Listen()));
   for (const std::string& word : setup.words) call += fmt::format(", tine['from_hex']('{}')", ToHex(AsBytes(word)));
 
   // The program may be anybody's, so gdb must not run the scripts that it could name.

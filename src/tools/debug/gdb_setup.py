@@ -16,6 +16,7 @@ MOST_FRAMES_TO_OWN_CODE = 100
 FIRST_GDB_WITH_DWARF_5 = 10
 GDB_MAJOR = int(re.findall(r"\d+", gdb.VERSION)[0])
 
+root_of_bundle = ""  # `tine debug` sets it. It is there only if Tine came as a bundle.
 is_quiet = False
 has_failed = False
 join_to_leave = None  # The innermost frame, for as long as the task has not moved from a join that is under way.
@@ -298,7 +299,7 @@ def add_commands():
 
 def load_printers():
     """gdb finds them by the name of the shared library, which a static program lacks."""
-    sys.path.append("/usr/share/gcc/python")
+    sys.path.extend(root + "/usr/share/gcc/python" for root in (root_of_bundle, ""))
     try:
         from libstdcxx.v6 import register_libstdcxx_printers
     except ImportError:

@@ -1,5 +1,7 @@
 #include "toolchain/guest/linux/copy_on_write.h"
 
+#include "abi/judged_files.h"
+#include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/tests.h"
@@ -7,14 +9,18 @@
 namespace tine::guest {
 namespace {
 
-constinit bool has_left_any = false;
+constinit Lazy<PrivateSet<PrivateString>> left_paths;
+
+bool IsJudged(const PrivateString& path) {
+  return CallNode(Call::kLookUp, abi::LookUp{abi::kJudgedFolder, ArrayOf(StoredNameOf(path))}) == abi::LookUp::kFile;
+}
 
 }  // namespace
 
 bool IsCopiedOnWrite(const File& file, int flags) {
   const bool is_left = file.kind == FileKind::kInput && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR &&
-                       ThisTest().role != abi::Test::Role::kNone;
-  if (is_left) has_left_any = true;
+                       ThisTest().role != abi::Test::Role::kNone && !IsJudged(file.path);
+  if (is_left) left_paths->insert(file.path);
   return is_left;
 }
 
@@ -25,8 +31,21 @@ void CopyBeforeWriting(const OpenFile& open, std::uint64_t kept_bytes) {
 }
 
 void CopyAllOpenForWriting() {
-  if (!has_left_any) return;
+  if (!left_paths.made()) return;
   for (const OpenFile* open : OpenFiles()) CopyBeforeWriting(*open);
+}
+
+void CopyIfLeft(const PrivateString& path, std::uint64_t kept_bytes) {
+  if (!left_paths.made() || !left_paths->contains(path)) return;
+  File file = FindFile(path);
+  CopyIfInput(file, kept_bytes);
+}
+
+void CopyJudgedOfBoot() {
+  if (!left_paths.made()) return;
+  for (const PrivateString& path : *left_paths) {
+    if (IsJudged(path)) CopyIfLeft(path);
+  }
 }
 
 }  // namespace tine::guest

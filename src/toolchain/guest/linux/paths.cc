@@ -13,6 +13,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/name_changes.h"
@@ -146,6 +147,7 @@ PrivateString BeginOutput(std::string_view name) {
     }
     CopyIfInput(file, 0);
   }
+  CopyIfLeft(file.path, 0);
   ResizeFile(StoredNameOf(file.path), 0);
   DateNow(file.path);
   if (!file.exists() && IsUsersPath(file.path)) {
