@@ -958,4 +958,4 @@ None is a fault test. Each follows a change that was made on purpose; see [junit
 
 A second reader found the first two changes as strict as before. **The third was weaker, and has been mended**: a writer that held the whole report would have passed.
 The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB. That edit has had no reader but its author.
-The same reader found the three changes above this section right: each follows a command that now works, and the tests that replace them are stricter.
+The same reader found the changes to the page's offered commands, to `terminal.py` and to the refusals of `debug` right, and no weaker.
