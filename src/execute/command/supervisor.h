@@ -24,6 +24,7 @@ class Supervisor final : private PausedCommand, private StoppedCommand {
   Result<> AwaitRestored();
   Result<> AskForPause();
   Result<CommandState> Save(const SaveBlob& save) override;
+  std::uint64_t calls() const override { return *messages_.paused_at(); }
   Result<> TellDebugger();
   Result<Bytes> Ask(abi::command::Request request, ByteView following) override;
   Result<> WriteRequest(abi::command::Request request, ByteView following) const;
