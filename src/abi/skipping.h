@@ -19,6 +19,8 @@ struct Scope {
   std::uint64_t module_class;  // A hash of its name.
 };
 
+inline constexpr std::uint64_t kLocalsAlignment = 16;
+
 // Bytes of a module that a chunk may use.
 struct Use {
   enum Way : std::uint16_t {
@@ -39,80 +41,62 @@ enum Event : std::uint32_t {
   kReachedOutside = 1,  // It did something that is not known to be pure, so it must run again.
   kChangedArray = 2,
   kUsedMemory = 4,
+  kCalledOut = 8,  // Other code may have run, and changed what is exposed.
 };
 
-struct Chunk {
-  std::uint32_t uses_end;  // They begin where those of the last chunk end.
-  std::uint32_t segment;   // The chunks of one segment are reached together.
-  std::uint32_t weight;    // About how many instructions it runs.
-  std::uint32_t may_call;  // Whether other code may run, or throw, before it returns.
-};
+// `passing` points to the locals on the function's stack. No chunk that uses one of those goes to sleep.
+using ChunkCode = std::uint32_t (*)(std::uint64_t module, std::uint64_t locals, void* passing);
 
-// A call of another function of the model, always with one module. It is passed over while all that one's chunks sleep.
-struct Call {
-  const void* code;
-  std::int64_t base;  // As in a Scope.
+struct Function;
+
+// A chunk, or else a call of another function of logic, always with one module.
+struct Part {
+  ChunkCode code;  // A callee takes only the module, and returns nothing.
+  std::uint64_t is_call;
+  std::uint64_t uses_end;  // They begin where those of the last part end.
+  std::uint64_t weight;    // About how many instructions a chunk runs.
+  const Function* callee;  // Null if that was not cut into chunks.
+  std::int64_t base;       // Of the callee's module, as in a Scope.
   std::uint64_t offset_bytes;
-  std::uint64_t segment;
 };
 
+// A *segment* is parts that are always reached together.
 struct Function {
   const char* name;
-  const void* code;      // Null unless it does nothing but run its chunks.
   void** last_instance;  // A variable for the runtime.
-  const Call* calls;
-  std::uint64_t call_count;
   const Scope* scopes;
   const Use* uses;
-  const Chunk* chunks;
-  std::uint64_t chunk_count;
+  const Part* parts;
+  const std::uint64_t* segment_ends;  // Among its parts.
   std::uint64_t segment_count;
   std::uint64_t locals_bytes;
-  std::uint64_t audit_period;  // In one call of this many, its sleeping chunks run too.
+  std::uint64_t is_flat;  // It is one segment and nothing else, with no `passing`. Its parts may stand in for a call.
 };
+// A function's description is named after it.
+inline constexpr char kDescriptionSuffix[] = ".skip";
 
-// A function has one block of memory for each module that it is called with.
-struct BlockLayout {
-  static constexpr std::uint64_t kAlignment = 64;
-  static constexpr std::uint64_t kStateBytes = 64;
-
-  static constexpr std::uint64_t Aligned(std::uint64_t bytes) { return (bytes + kAlignment - 1) & -kAlignment; }
-  // It begins with a flag of one byte for each chunk. Then come the epoch in which they were last all woken, and 32
-  // bits for each segment, which count its turns.
-  constexpr std::uint64_t epoch() const { return (chunk_count + 7) & -8ULL; }
-  constexpr std::uint64_t turns() const { return epoch() + 8; }
-  // For each call, a pointer to 8 bytes. It is passed over if they are zero.
-  constexpr std::uint64_t callees() const { return turns() + (8 * ((segment_count + 1) / 2)); }
-  constexpr std::uint64_t states() const { return Aligned(callees() + (8 * call_count)); }
-  constexpr std::uint64_t locals() const { return states() + (kStateBytes * chunk_count); }
-
-  std::uint64_t chunk_count;
-  std::uint64_t segment_count;
-  std::uint64_t call_count;
-};
-
-// A function begins with `block = Enter(&function, module, *last_instance)`. A segment begins with `CatchUp(&function,
-// module)` if the block's epoch is not the program's, and that also follows each call. For each chunk it then does:
-//   if (flag != 0 && ((flag == kAwake && !may_call) || Before(state))) After(state, chunk(module, locals, ...));
-inline constexpr std::uint8_t kAwake = 1;
-inline constexpr char kEnterSymbol[] = "__tine_skip_enter";
-inline constexpr char kCatchUpSymbol[] = "__tine_skip_catch_up";
-inline constexpr char kBeforeSymbol[] = "__tine_skip_before";
-inline constexpr char kAfterSymbol[] = "__tine_skip_after";
+// A byte, which a function reads as it starts. If that is 0, it calls each of its parts itself. Otherwise it calls
+// `Run(&function, segment, module, passing)` for each segment that it reaches.
+inline constexpr char kIsOnSymbol[] = "__tine_skip_is_on";
+inline constexpr char kRunSymbol[] = "__tine_skip_run";
+// Around each evaluation of a model, however that ends. The first takes the period of audits, or 0 for the usual one.
+inline constexpr char kBeginSymbol[] = "__tine_skip_begin";
+inline constexpr char kEndSymbol[] = "__tine_skip_end";
 // Code that sets a model up writes all of it, and calls this.
 inline constexpr char kWakeAllSymbol[] = "__tine_skip_wake_all";
 // (begin, size_bytes) of all the modules of a model that is being destroyed.
 inline constexpr char kForgetSymbol[] = "__tine_skip_forget";
 // 64 bits. Whoever changes a task's memory from outside adds one to it, and so wakes everything.
 inline constexpr char kEpochSymbol[] = "__tine_skip_epoch";
+inline constexpr char kSymbolPrefix[] = "__tine_skip_";
 inline constexpr char kLastInstanceSection[] = ".bss.tine.skip";
 
 // As Exit::failed: an audit has found a chunk asleep that was not idle. The reason names it, and the job is aborted.
 // It is no small number, so that a stray value there only fails its task.
 inline constexpr std::uint64_t kWrongSkip = 0x7069'6b73'676e'7277;
 
-// Bytes that some code may write without telling the runtime, in every module of a class. A chunk that uses them
-// compares them before it sleeps through a turn. Every object file has a section of these, even if that is empty.
+// Bytes that some code may write without telling the runtime, in every module of a class. They are compared before a
+// chunk that uses them sleeps through a turn. Every object file has a section of these, even if that is empty.
 struct Exposed {
   static constexpr std::uint64_t kEveryClass = 0;
 

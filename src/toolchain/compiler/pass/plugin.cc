@@ -37,8 +37,7 @@ namespace {
 llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
 llvm::cl::opt<bool> with_skipping("tine-skip", llvm::cl::desc("Skip a model's idle logic"));
 llvm::cl::opt<std::string> skip_obstacle("tine-skip-obstacle", llvm::cl::desc("Why that is off, against the wish"));
-llvm::cl::opt<unsigned> audit_period("tine-skip-audit", llvm::cl::desc("Audit one evaluation of this many"),
-                                     llvm::cl::init(2039));
+llvm::cl::opt<unsigned> audit_period("tine-skip-audit", llvm::cl::desc("Audit one evaluation of this many"));
 
 // Runs before inlining, while functions still have their names.
 struct PreparePass : llvm::PassInfoMixin<PreparePass> {

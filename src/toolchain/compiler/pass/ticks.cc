@@ -16,8 +16,10 @@
 #include <llvm/Transforms/Utils/LoopUtils.h>
 #include <llvm/Transforms/Utils/PromoteMemToReg.h>
 
+#include "abi/skipping.h"
 #include "abi/ticks.h"
 #include "toolchain/compiler/pass/loop_length.h"
+#include "toolchain/compiler/skip/outline.h"
 
 namespace tine {
 namespace {
@@ -145,6 +147,7 @@ bool IsOpaque(const llvm::CallBase& call, const llvm::TargetLibraryInfo& library
   if (call.isInlineAsm() || llvm::isa<llvm::IntrinsicInst>(call)) return false;
   const llvm::Function* callee = call.getCalledFunction();
   if (callee == nullptr || callee->isInterposable()) return true;
+  if (callee->getName().starts_with(abi::skip::kSymbolPrefix)) return false;  // The ordinary build has no such calls.
   llvm::LibFunc known{};
   return callee->isDeclarationForLinker() && !library.getLibFunc(*callee, known);
 }
@@ -188,6 +191,8 @@ using UncountedByFunction = llvm::DenseMap<const llvm::Function*, Uncounted>;
 Uncounted PlanBranching(llvm::Function& function, const Functions& cycle, const llvm::TargetLibraryInfo& library,
                         const UncountedByFunction& callees, Charges& charges) {
   constexpr std::uint64_t kMostUncountedCalls = 2 * abi::kWorkPerTick;
+  // A chunk is reached only through an evaluation, which counts. So cutting a function up adds no ticks.
+  if (skip::IsChunk(function)) return {};
   Uncounted total;
   llvm::SmallVector<llvm::CallBase*> calls;
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
@@ -337,7 +342,7 @@ TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
       PlanCalls(*function, cycle, library, charges);
       PlanStreamBuffer(*function, charges);
       const Uncounted below = PlanBranching(*function, cycle, library, uncounted, charges);
-      uncounted[function] = below;
+      if (!skip::IsChunk(*function)) uncounted[function] = below;
       if (!charges.empty()) plan[function] = std::move(charges);
     }
   }

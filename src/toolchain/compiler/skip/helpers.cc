@@ -83,11 +83,15 @@ bool IsAccessor(const llvm::Function& function) {
          llvm::any_of(function.args(), [](const llvm::Argument& one) { return one.getType()->isPointerTy(); });
 }
 
-// Verilator clears a function's wide variables by a call into its library, whose code cannot be read from here. Returns
-// whether it was such a call, and is now a fill.
+// Verilator clears a function's wide variables by a call into its library, whose code cannot be read from here.
+bool IsClearing(const llvm::CallBase& call) {
+  return call.getCalledOperand()->getName().starts_with("_Z15VL_ZERO_RESET_Wi") && call.arg_size() == 2;
+}
+
+// Returns whether it was such a call, and is now a fill.
 bool ReplaceClearing(llvm::CallBase& call) {
   constexpr std::uint64_t kWordBits = 32;
-  if (!call.getCalledOperand()->getName().starts_with("_Z15VL_ZERO_RESET_Wi") || call.arg_size() != 2) return false;
+  if (!IsClearing(call)) return false;
   const auto* bits = dyn_cast<llvm::ConstantInt>(call.getArgOperand(0));
   llvm::Value* words = call.getArgOperand(1);
   if (bits == nullptr || !words->getType()->isPointerTy() || call.getType() != words->getType()) return false;
@@ -144,6 +148,11 @@ const Helpers::Reading* Helpers::ReadIfListed(const llvm::CallBase& call) {
 const Helper* Helpers::Find(const llvm::CallBase& call) {
   const Reading* reading = ReadIfListed(call);
   return reading != nullptr && reading->pure ? &*reading->pure : nullptr;
+}
+
+bool Helpers::CannotThrow(const llvm::CallBase& call) {
+  const Reading* reading = ReadIfListed(call);
+  return IsClearing(call) || (reading != nullptr && reading->is_flat);
 }
 
 void Helpers::ExposeAddresses(llvm::Function& function) {

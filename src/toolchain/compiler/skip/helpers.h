@@ -23,6 +23,9 @@ class Helpers {
   // hold pointers. The function's other variables stay in memory, so that its statements share no values.
   void ExposeAddresses(llvm::Function& function);
 
+  // Whether it is known to call nothing else.
+  bool CannotThrow(const llvm::CallBase& call);
+
   // Null unless it calls a pure helper.
   const Helper* Find(const llvm::CallBase& call);
 

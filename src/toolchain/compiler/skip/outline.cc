@@ -5,6 +5,8 @@
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
 
+#include "toolchain/compiler/skip/cleanups.h"
+
 namespace tine::skip {
 namespace {
 
@@ -26,8 +28,8 @@ class Outliner {
     const llvm::AttributeList attributes = whole.getAttributes();
     chunk_->setAttributes(
         llvm::AttributeList::get(whole.getContext(), attributes.getFnAttrs(), {}, {attributes.getParamAttrs(0), {}}));
+    if (whole.hasPersonalityFn()) chunk_->setPersonalityFn(whole.getPersonalityFn());
     chunk_->removeFnAttr(llvm::Attribute::InlineHint);
-    chunk_->addFnAttr(llvm::Attribute::NoInline);
     chunk_->addFnAttr(kChunkAttribute);
     builder_.SetInsertPoint(NewBlock());
     events_ = builder_.CreateAlloca(builder_.getInt32Ty());
@@ -46,13 +48,14 @@ class Outliner {
     // Or a load of a local could not be moved out of a branch, as it can in the whole function.
     if (shared_.kept.size_bytes != 0) chunk_->addDereferenceableParamAttr(1, shared_.kept.size_bytes);
     chunk_->addParamAttr(
-        1, llvm::Attribute::getWithAlignment(whole_.getContext(), llvm::Align(abi::skip::BlockLayout::kAlignment)));
+        1, llvm::Attribute::getWithAlignment(whole_.getContext(), llvm::Align(abi::skip::kLocalsAlignment)));
     for (Instruction& instruction : llvm::instructions(*chunk_)) {
       for (llvm::Use& operand : instruction.operands()) {
         if (Value* own = OwnVersionOf(operand); own != operand) operand.set(own);
       }
     }
     MoveLines();
+    RestoreCleanups(*chunk_);
     return chunk_;
   }
 
@@ -100,7 +103,7 @@ class Outliner {
   }
 
   void ReportEvents(const Effects& effects) {
-    const auto report = [&](Instruction* before, abi::skip::Event event, llvm::StoreInst* if_changes = nullptr) {
+    const auto report = [&](Instruction* before, std::uint32_t event, llvm::StoreInst* if_changes = nullptr) {
       llvm::IRBuilder<> builder(before);
       Value* bit = builder.getInt32(event);
       if (if_changes != nullptr && if_changes->getValueOperand()->getType()->isIntegerTy()) {
@@ -111,7 +114,8 @@ class Outliner {
       }
       builder.CreateStore(builder.CreateOr(builder.CreateLoad(builder.getInt32Ty(), events_), bit), events_);
     };
-    for (Instruction* one : effects.reaching) report(one, abi::skip::kReachedOutside);
+    const std::uint32_t reach = abi::skip::kReachedOutside | (effects.reach == Reach::kAnything ? abi::skip::kCalledOut : 0);
+    for (Instruction* one : effects.reaching) report(one, reach);
     for (Instruction* one : effects.memory_uses) report(one, abi::skip::kUsedMemory);
     // A variable of the chunk's own has no earlier value.
     const auto lasts = [&](CellId id) {
@@ -182,10 +186,6 @@ llvm::Function* Outline(llvm::Function& whole, const Chunk& chunk, std::size_t n
   return Outliner(whole, number, cells, shared).Make(chunk);
 }
 
-bool IsChunk(const llvm::Function& function) {
-  // The optimiser drops arguments that are not used.
-  return function.hasFnAttribute(kChunkAttribute) && !function.arg_empty() &&
-         function.getArg(0)->getType()->isPointerTy();
-}
+bool IsChunk(const llvm::Function& function) { return function.hasFnAttribute(kChunkAttribute); }
 
 }  // namespace tine::skip

@@ -15,7 +15,7 @@ struct Frame {
 
 // The variables that more than one piece of the function uses.
 struct SharedLocals {
-  Frame kept;     // In its block, since a sleeping chunk's results are needed again.
+  Frame kept;     // With the runtime, since a sleeping chunk's results are needed again.
   Frame passing;  // On its stack. No chunk that uses one of these goes to sleep.
 };
 
@@ -24,7 +24,7 @@ struct SharedLocals {
 llvm::Function* Outline(llvm::Function& whole, const Chunk& chunk, std::size_t number, const Cells& cells,
                         const SharedLocals& shared);
 
-// Whether it is such a function, and still begins with a pointer.
+// Whether it is such a function.
 bool IsChunk(const llvm::Function& function);
 
 }  // namespace tine::skip

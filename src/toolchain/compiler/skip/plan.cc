@@ -115,6 +115,12 @@ bool FindEffects(std::vector<std::vector<Step>>& steps, Helpers& helpers, Cells&
 
 }  // namespace
 
+std::uint64_t WeightOf(const Chunk& chunk) {
+  double weight = 0;
+  for (const Step& step : chunk) weight += step.effects.weight;
+  return static_cast<std::uint64_t>(weight);
+}
+
 void PlanChunks(std::vector<Segment>& segments, Helpers& helpers, Cells& cells, ActivityProfile& profile) {
   std::vector<std::vector<Step>> steps(segments.size());
   for (auto [segment, own] : llvm::zip(segments, steps)) {

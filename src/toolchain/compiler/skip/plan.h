@@ -14,6 +14,9 @@ struct Step {
 };
 using Chunk = std::vector<Step>;
 
+// About how many instructions it runs.
+std::uint64_t WeightOf(const Chunk& chunk);
+
 // A statement that only calls another function of logic.
 struct Call {
   Blocks blocks;
@@ -24,6 +27,7 @@ struct Call {
 // Statements that follow one another, and have been taken out of their function. Either all are calls, or none.
 struct Segment {
   llvm::BasicBlock* gap;  // An empty block in their place.
+  bool follows_last;      // It is reached just after the segment before it, and only so.
   std::vector<Call> calls;
   std::vector<Statement> statements;
   std::vector<Chunk> chunks;  // The same, in an order that gives the same result.

@@ -5,8 +5,8 @@
 #include <llvm/IR/InstIterator.h>
 #include <llvm/Support/Regex.h>
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
-#include <llvm/Transforms/Utils/Local.h>
 
+#include "toolchain/compiler/skip/cleanups.h"
 #include "toolchain/compiler/skip/settings.h"
 
 namespace tine::skip {
@@ -43,9 +43,9 @@ bool HasKnownForm(llvm::Function& function) {
                          return isa<llvm::IndirectBrInst, llvm::CallBrInst>(instruction) ||
                                 (pad != nullptr && pad->getNumClauses() != 0) ||
                                 (local != nullptr &&
-                                 (!local->isStaticAlloca() || local->getAlign() > abi::skip::BlockLayout::kAlignment));
+                                 (!local->isStaticAlloca() || local->getAlign() > abi::skip::kLocalsAlignment));
                        }) &&
-         !function.callsFunctionThatReturnsTwice();
+         !function.callsFunctionThatReturnsTwice() && CanDetachCleanups(function);
 }
 
 // Clang has one block for all that cannot happen, which would tie statements together.
@@ -60,12 +60,6 @@ void GiveEachItsOwnDeadEnd(llvm::Function& function) {
 
 // Leaves an entry block that only has the variables and finds the table of modules.
 void Tidy(llvm::Function& function, Helpers& helpers, Cells& cells) {
-  for (BasicBlock& block : function) {
-    // An exception then leaves a temporary string behind, in a model that it has left half evaluated.
-    if (auto* call = dyn_cast<llvm::InvokeInst>(block.getTerminator())) llvm::changeToCall(call);
-  }
-  GiveEachItsOwnDeadEnd(function);
-  llvm::EliminateUnreachableBlocks(function);
   for (Instruction& instruction : llvm::make_early_inc_range(llvm::instructions(function))) {
     for (llvm::DbgVariableRecord& record : llvm::filterDbgVars(instruction.getDbgRecordRange())) {
       auto* local =
@@ -76,6 +70,9 @@ void Tidy(llvm::Function& function, Helpers& helpers, Cells& cells) {
     instruction.setMetadata(llvm::LLVMContext::MD_DIAssignID, nullptr);
     if (instruction.isLifetimeStartOrEnd()) instruction.eraseFromParent();
   }
+  DetachCleanups(function, helpers);
+  GiveEachItsOwnDeadEnd(function);
+  llvm::EliminateUnreachableBlocks(function);
   helpers.ExposeAddresses(function);
   for (Instruction& instruction : llvm::instructions(function)) instruction.dropDbgRecords();
   BasicBlock& entry = function.getEntryBlock();
@@ -158,7 +155,8 @@ class Finder {
       return others.size() > 1;
     });
     auto* call = others.size() == 1 ? dyn_cast<llvm::CallInst>(others.front()) : nullptr;
-    if (call == nullptr || call->getCalledFunction() == nullptr || !IsAllLogic(*call->getCalledFunction())) return {};
+    if (call == nullptr || call->hasOperandBundles()) return {};
+    if (call->getCalledFunction() == nullptr || !IsAllLogic(*call->getCalledFunction())) return {};
     const std::optional<abi::skip::Scope> module = cells_.FixedPlace(call->getArgOperand(0));
     return module ? std::optional(Call{statement, call->getCalledFunction(), *module}) : std::nullopt;
   }
@@ -166,10 +164,11 @@ class Finder {
   // They are left as a loop that nothing leads to.
   Segment& Take(BasicBlock* first, BasicBlock* last) {
     BasicBlock* gap = BasicBlock::Create(first->getContext(), "", first->getParent(), first);
+    const bool follows_last = !segments.empty() && segments.back().gap == first->getSinglePredecessor();
     first->getSinglePredecessor()->getTerminator()->replaceSuccessorWith(first, gap);
     llvm::IRBuilder<>(gap).CreateBr(last->getSingleSuccessor());
     last->getTerminator()->setSuccessor(0, first);
-    return segments.emplace_back(Segment{.gap = gap});
+    return segments.emplace_back(Segment{.gap = gap, .follows_last = follows_last});
   }
 
   void TakeCalls(std::vector<Call> calls) {

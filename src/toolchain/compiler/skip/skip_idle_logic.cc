@@ -3,12 +3,11 @@
 #include <llvm/IR/DebugInfo.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Verifier.h>
-#include <llvm/Support/FileSystem.h>
-#include <llvm/Support/MemoryBuffer.h>
-#include <llvm/Support/Path.h>
+#include <llvm/Transforms/Utils/EscapeEnumerator.h>
 
 #include "toolchain/compiler/pass/runtime_calls.h"
 #include "toolchain/compiler/pass/simulated_time.h"
+#include "toolchain/compiler/skip/cleanups.h"
 #include "toolchain/compiler/skip/dispatch.h"
 #include "toolchain/compiler/skip/exposure.h"
 #include "toolchain/compiler/skip/handles.h"
@@ -58,6 +57,14 @@ llvm::StringRef ObstacleIn(const llvm::Function& eval_step) {
   return llvm::any_of(*eval_step.getParent(), IsRoots) ? "" : "its functions' names are not known";
 }
 
+void ReportEvaluations(llvm::Function& function, SkipOptions options) {
+  if (!options.is_on || function.isDeclaration() || !IsModelsEvalStep(function)) return;
+  CallRuntime(StartOf(function), abi::skip::kBeginSymbol, {llvm::IRBuilder<>(function.getContext()).getInt64(options.audit_period)});
+  // ReportSimulatedTime has made an exception one of these.
+  llvm::EscapeEnumerator ways_out(function);
+  while (const llvm::IRBuilder<>* last = ways_out.Next()) CallRuntime(*last->GetInsertPoint(), abi::skip::kEndSymbol, {});
+}
+
 // Once for each model.
 void ExplainOrdinaryBuild(const llvm::Module& module, SkipOptions options) {
   for (const llvm::Function& function : module) {
@@ -75,6 +82,7 @@ void SkipIdleLogic(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
   if (!options.is_on && llvm::any_of(module, [&](auto& one) { return HasLogic(one) || IsRoots(one); })) {
     return ExposeEverything(module);
   }
+  for (llvm::Function& function : module) ReportEvaluations(function, options);
   Modules modules;
   Helpers helpers(analyses);
   ActivityProfile profile;
@@ -85,11 +93,13 @@ void SkipIdleLogic(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
     if (own_module == nullptr) continue;
     Cells cells(*function, *own_module, modules);
     std::vector<Segment> segments = TakeSegments(*function, helpers, cells);
-    if (segments.empty()) continue;
-    NoteReadArguments(*function, helpers, known);
-    PlanChunks(segments, helpers, cells, profile);
-    NoteAccesses(segments, known);
-    Dispatch(*function, segments, cells, options.audit_period);
+    if (!segments.empty()) {
+      NoteReadArguments(*function, helpers, known);
+      PlanChunks(segments, helpers, cells, profile);
+      NoteAccesses(segments, known);
+      Dispatch(*function, segments, cells);
+    }
+    RestoreCleanups(*function);
   }
   ListExposedSignals(module, modules, known);
   // Clang's own check is left out of its releases.

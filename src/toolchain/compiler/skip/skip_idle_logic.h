@@ -12,7 +12,7 @@ namespace tine {
 struct SkipOptions {
   bool is_on;
   llvm::StringRef obstacle;  // Why it is off, unless the user turned it off.
-  std::uint64_t audit_period;
+  std::uint64_t audit_period;  // 0 unless the user has chosen one.
 };
 
 // Before optimisation. Every file needs this, even if skipping is off, to say which signals it writes.

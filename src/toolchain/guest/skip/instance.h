@@ -1,9 +1,8 @@
-// The state of a model's function, for one module that it is called with. See abi/skipping.h.
+// The chunks of a model's function, for one module that it is called with. See abi/skipping.h.
 //
 // All of it is private memory, so a child inherits it with the model, and no join merges it.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 
@@ -12,99 +11,90 @@
 
 namespace tine::guest::skip {
 
-// The bits of a chunk's flag. It is passed over if there are none.
-inline constexpr std::uint8_t kAwake = abi::skip::kAwake;
-inline constexpr std::uint8_t kStale = 2;     // Something else has changed what it writes, so its copies are old.
-inline constexpr std::uint8_t kWatching = 4;  // It uses exposed bytes, and must look at them before it sleeps on.
-inline constexpr std::uint8_t kAudited = 8;
-
 inline constexpr std::uint64_t kLineBytes = 32;
+inline constexpr std::uint64_t kFlagsPerWord = 64;
 
-// Some bytes of an aligned line, and what the line last held.
+// Some bytes of an aligned line. The line has one copy, which holds what those who use it were last told.
 struct Window {
-  std::array<std::byte, kLineBytes> copy;
   abi::Address line;
   std::uint32_t mask;
-  std::uint32_t turn;  // A chunk's changes are 64 bits. This window's go there side by side, rotated by so much.
+  std::uint32_t shift : 6;  // A chunk's changes are 64 bits. This window's go there side by side, from this one up.
+  std::uint32_t copy : 26;
 };
 
 // A chunk to wake, if any of `changes` has happened.
 struct Reader {
   std::uint64_t changes;
-  std::uint64_t flag_address : 56;
-  std::uint64_t bits : 8;
+  std::uint64_t flag;
+};
 
-  std::uint8_t& flag() const { return *reinterpret_cast<std::uint8_t*>(flag_address); }
+// The exposed bytes of one line. A reader's changes are a mask of those.
+struct Watch {
+  Window window;
+  std::span<const Reader> readers;
 };
 
 struct Instance;
 
-// What is seldom needed.
-struct Wiring {
-  PrivateVector<Window> outputs;  // Of what it writes, the part that some chunk uses.
-  PrivateVector<Reader> readers;
-  PrivateVector<Reader> array_readers;
-  PrivateVector<Window> watched_inputs;   // Copied before it runs,
-  PrivateVector<Window> watched_outputs;  // and after.
-  PrivateVector<Window> written;          // All that it writes, for an audit.
-  bool uses_exposed_memory = false;
-  bool is_busy = false;  // It is kept awake, so that nothing has to be compared for its sake.
+// What every run of a chunk needs.
+struct Chunk {
+  abi::skip::ChunkCode code;
+  abi::Address module;
+  abi::Address locals;
+  std::uint64_t flags_after_run = ~0ULL;  // A mask for the word that has its flag.
+  const Window* outputs = nullptr;        // Of what it writes, the part that concerns a chunk which may be asleep.
+  const Reader* readers = nullptr;
+  std::uint32_t output_count = 0;
+  std::uint32_t reader_count = 0;
+  std::uint32_t runs = 0;
+  std::uint8_t heeded_events = 0;  // abi::skip::Events that need more than the usual after a run.
+  bool needs_care = false;         // So does every run.
+  bool is_call = false;            // It stands for a function that is not flat, and never sleeps.
 };
 
-struct alignas(abi::skip::BlockLayout::kStateBytes) ChunkState {
-  Window* outputs = nullptr;  // Those of its Wiring that concern a chunk which may be asleep.
-  Window* outputs_end = nullptr;
-  Reader* readers = nullptr;
-  Reader* readers_end = nullptr;
-  std::uint8_t* flag;
-  Instance* instance;
-  std::uint32_t number;
-  std::uint32_t runs = 0;
-  std::uint8_t flag_after_run = kAwake;
-  std::uint8_t waking_events = 0;  // abi::skip::Events that need more than the usual after a run.
-  bool needs_care = true;          // So does every run.
-  bool is_open = false;            // It has begun, and may call other code.
-  bool was_interrupted = false;    // Other chunks have run since.
-  bool is_audited = false;
+// What is seldom needed of one.
+struct Details {
+  const Instance* instance;
+  std::uint64_t part;
+  std::uint32_t waking_events = 0;  // After which it must run again.
+  std::span<const Reader> array_readers;
+  std::span<const Watch* const> written_watches;
+
+  const abi::skip::Part& described() const;
+  std::span<const abi::skip::Use> uses() const;
 };
-static_assert(sizeof(ChunkState) == abi::skip::BlockLayout::kStateBytes);
+
+// With the chunks of the flat functions that it calls in place of those calls.
+struct Segment {
+  PrivateVector<Chunk> chunks;
+  std::uint64_t first_flag = 0;  // It begins a word. A chunk's flag is set while it is awake.
+  std::span<const Watch* const> watches;
+  std::uint64_t turns = 0;  // Since the last plan, as are its chunks' runs.
+  std::uint64_t polls = 0;  // Of its watches.
+  std::uint64_t turns_since_audit = 0;
+  PrivateVector<Details> details;
+};
 
 struct Instance {
-  Instance(const abi::skip::Function& function, abi::Address module);
+  // If it is flat and has a caller, its chunks are appended to that segment.
+  Instance(const abi::skip::Function& function, abi::Address module, Segment* caller = nullptr);
   Instance(const Instance&) = delete;
   Instance& operator=(const Instance&) = delete;
+  ~Instance();
 
-  abi::skip::BlockLayout layout() const { return {function.chunk_count, function.segment_count, function.call_count}; }
-  std::span<std::uint8_t> flags() const { return {block, function.chunk_count}; }
-  std::span<std::uint32_t> turns() const {
-    return {reinterpret_cast<std::uint32_t*>(block + layout().turns()), function.segment_count};
-  }
-  std::span<ChunkState> chunks() const {
-    return {reinterpret_cast<ChunkState*>(block + layout().states()), function.chunk_count};
-  }
-  std::span<const void*> callees_flags() const {
-    return {reinterpret_cast<const void**>(block + layout().callees()), function.call_count};
-  }
   // Of a Scope's base.
   abi::Address AddressOf(std::int64_t base) const;
+  abi::Address AddressOf(const abi::skip::Use& use) const;
 
   abi::Address module;
   const abi::skip::Function& function;
-  std::uint8_t* block;
-  std::uint64_t* epoch;  // In the block.
-  std::uint64_t calls = 0;
-  std::uint64_t next_duty = 0;  // The call at which there is more to do than to run it.
-  std::uint64_t plan_seen = 0;
-  std::uint64_t calls_at_plan = 0;
-  bool is_wired = false;             // Until then all its chunks run, and wake everything.
-  PrivateVector<Instance*> callees;  // For each call. Null if that is always made.
-  std::uint64_t callers_turns = 0;   // At which it might have been called in that way.
-  PrivateVector<Wiring> wirings;
-  PrivateVector<Window> live_outputs;
-  PrivateVector<Reader> live_readers;
+  PrivateVector<Segment> segments;
 
  private:
-  PrivateVector<std::uint8_t> storage_;
+  void Append(std::uint64_t part, Segment& segment);
+
+  PrivateVector<std::byte> locals_;
+  PrivateVector<Instance*> callees_;  // Owned.
 };
 
 }  // namespace tine::guest::skip

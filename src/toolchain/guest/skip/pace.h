@@ -1,0 +1,24 @@
+// When to try skipping, and for how long to keep to what a trial found. It counts evaluations, so a replay does alike.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace tine::guest::skip {
+
+struct Pace {
+  static constexpr std::uint64_t kTrial = 1024;
+  // Wiring costs about as much as this many, so a very short test is better off without.
+  static constexpr std::uint64_t kBeforeFirstTrial = 1024;
+  // A program that forks or joins all the time then loses little by waking everything.
+  static constexpr std::uint64_t kAfterDisturbance = 64;
+
+  // A reset and a boot are unlike what follows, so the first plans are short. Where skipping does not pay, a trial is
+  // pure loss, so they become rarer.
+  static constexpr std::uint64_t AfterTrial(std::uint64_t evaluations_so_far, bool pays) {
+    return pays ? std::clamp(evaluations_so_far, 4 * kTrial, 64 * kTrial)
+                : std::clamp(4 * evaluations_so_far, 16 * kTrial, 512 * kTrial);
+  }
+};
+
+}  // namespace tine::guest::skip
