@@ -21,6 +21,7 @@ class SkipFlags {
   // 1.11 to 1.28. Turn it on where a timing shows a gain. See journal/skipping.md.
   bool is_on_ = false;
   std::optional<unsigned> audit_period_;
+  std::string profile_folder_;
 };
 
 }  // namespace tine

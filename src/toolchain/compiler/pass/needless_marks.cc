@@ -7,12 +7,14 @@
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/MDBuilder.h>
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
+#include <llvm/Transforms/Utils/Cloning.h>
 #include <llvm/Transforms/Utils/Local.h>
 
 #include "abi/marked_places.h"
 #include "toolchain/compiler/pass/mark_checks.h"
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/second_body.h"
+#include "toolchain/compiler/skip/outline.h"
 
 namespace tine {
 namespace {
@@ -57,11 +59,14 @@ class TwoBodies {
 
   void Make(llvm::ArrayRef<Instruction*> marks) {
     const std::vector<Check> checks = PlanChecks(marks, start_, forks_);
+    const bool lies_apart = skip::IsChunk(function_) && checks.size() == 1 && checks.front().before == &start_;
+    BasicBlock* apart = lies_apart ? CallOfColdCopy() : nullptr;
     const auto rests = llvm::map_to_vector(
         checks, [](const Check& check) { return check.before->getParent()->splitBasicBlock(check.before); });
-    AddSecondBody(rests, [&](llvm::ArrayRef<BasicBlock*> copies) {
+    const auto connect = [&](llvm::ArrayRef<BasicBlock*> copies) {
       for (const auto [check, rest, marked] : llvm::zip(checks, rests, copies)) AddCheck(check, rest, marked);
-    });
+    };
+    lies_apart ? connect(apart) : AddSecondBody(rests, connect);
     for (Instruction* mark : marks) {
       llvm::SmallVector<llvm::WeakTrackingVH> operands(mark->operand_values());
       mark->eraseFromParent();
@@ -70,6 +75,19 @@ class TwoBodies {
   }
 
  private:
+  // Chunks are small, and run in the order in which they lie. Bodies between them would spoil the fetching of code.
+  BasicBlock* CallOfColdCopy() {
+    llvm::ValueToValueMapTy unused;
+    llvm::Function* copy = llvm::CloneFunction(&function_, unused);
+    copy->setName(function_.getName() + ".marked");
+    copy->addFnAttr(llvm::Attribute::Cold);
+    builder_.SetInsertPoint(NewBlock());
+    builder_.SetCurrentDebugLocation(llvm::DILocation::get(function_.getContext(), 0, 0, function_.getSubprogram()));
+    llvm::CallInst* call = builder_.CreateCall(copy, llvm::to_vector_of<Value*>(llvm::make_pointer_range(function_.args())));
+    call->setTailCall();
+    return builder_.CreateRet(call)->getParent();
+  }
+
   void AddCheck(const Check& check, BasicBlock* rest, BasicBlock* marked) {
     BasicBlock* head = rest->getSinglePredecessor();
     head->getTerminator()->eraseFromParent();

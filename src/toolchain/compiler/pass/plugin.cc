@@ -17,6 +17,7 @@
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/model_functions.h"
 #include "toolchain/compiler/pass/narrow_loads.h"
+#include "toolchain/compiler/pass/near_bases.h"
 #include "toolchain/compiler/pass/needless_marks.h"
 #include "toolchain/compiler/pass/reseeding.h"
 #include "toolchain/compiler/pass/runtime_calls.h"
@@ -38,6 +39,7 @@ llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"),
 llvm::cl::opt<bool> with_skipping("tine-skip", llvm::cl::desc("Skip a model's idle logic"));
 llvm::cl::opt<std::string> skip_obstacle("tine-skip-obstacle", llvm::cl::desc("Why that is off, against the wish"));
 llvm::cl::opt<unsigned> audit_period("tine-skip-audit", llvm::cl::desc("Audit one evaluation of this many"));
+llvm::cl::opt<std::string> skip_profile("tine-skip-profile", llvm::cl::desc("The folder of an earlier run"));
 
 // Runs before inlining, while functions still have their names.
 struct PreparePass : llvm::PassInfoMixin<PreparePass> {
@@ -73,7 +75,7 @@ struct SkipPass : llvm::PassInfoMixin<SkipPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     SkipIdleLogic(module, analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager(),
-                  {.is_on = with_skipping, .obstacle = skip_obstacle, .audit_period = audit_period});
+                  {.is_on = with_skipping, .obstacle = skip_obstacle, .audit_period = audit_period, .profile_folder = skip_profile});
     return llvm::PreservedAnalyses::none();
   }
 };
@@ -96,13 +98,17 @@ struct HidePass : llvm::PassInfoMixin<HidePass> {
   }
 };
 
+bool HoldsLogic(const llvm::Function& function) {
+  return EvaluatedModuleOf(function) != nullptr || skip::IsChunk(function);
+}
+
 struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
     for (llvm::Function& function : module) {
-      if (EvaluatedModuleOf(function) == nullptr && !skip::IsChunk(function)) continue;
+      if (!HoldsLogic(function)) continue;
       KeepSignalsInModule(function, function_analyses.getResult<llvm::AAManager>(function));
       function_analyses.invalidate(function, llvm::PreservedAnalyses::none());
     }
@@ -115,6 +121,9 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
     AddTicks(module, ticks);
     if (with_marks) SkipNeedlessMarks(module);
     for (llvm::Function& function : module) KeepLoadsNarrow(function);
+    for (llvm::Function& function : module) {
+      if (HoldsLogic(function) && !function.hasFnAttribute(llvm::Attribute::Cold)) UseNearBases(function);
+    }
     VouchForCode(module);
     AddTicksToAssembly(module);
     SeparateSharedDefinitions(module, with_marks);

@@ -5,6 +5,8 @@
 
 #include <map>
 
+#include "toolchain/compiler/skip/constants.h"
+
 namespace tine::skip {
 namespace {
 
@@ -52,19 +54,6 @@ void AddUses(const Chunk& chunk, const Cells& cells, const Frame& kept, std::vec
       all.push_back(use);
     }
   }
-}
-
-llvm::GlobalVariable* Define(llvm::Module& module, llvm::Constant* value) {
-  auto* variable = new llvm::GlobalVariable(module, value->getType(), true, llvm::GlobalValue::PrivateLinkage, value);
-  variable->setAlignment(llvm::Align(alignof(std::uint64_t)));
-  return variable;
-}
-
-template <class T>
-llvm::Constant* DefineArray(llvm::Module& module, const std::vector<T>& elements) {
-  static_assert(std::has_unique_object_representations_v<T>);
-  const llvm::StringRef bytes(reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(T));
-  return Define(module, llvm::ConstantDataArray::getString(module.getContext(), bytes, /*AddNull=*/false));
 }
 
 llvm::GlobalVariable* DefineLastInstance(llvm::Module& module) {
@@ -118,7 +107,7 @@ void Describe(llvm::Function& function, const std::vector<Segment>& segments, ll
   description->setInitializer(llvm::ConstantStruct::getAnon(
       {builder.CreateGlobalString(function.getSubprogram()->getName()), DefineLastInstance(module),
        DefineArray(module, scopes), DefineArray(module, uses),
-       Define(module, llvm::ConstantStruct::getAnon(module.getContext(), parts)), DefineArray(module, segment_ends),
+       DefineConstant(module, llvm::ConstantStruct::getAnon(module.getContext(), parts)), DefineArray(module, segment_ends),
        number(segment_ends.size()), number(kept.size_bytes), number(is_flat ? 1 : 0)}));
   description->setLinkage(function.hasLocalLinkage() ? function.getLinkage() : llvm::GlobalValue::WeakAnyLinkage);
   description->setDSOLocal(true);

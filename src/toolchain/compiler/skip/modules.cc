@@ -89,10 +89,9 @@ const DICompositeType* Modules::AsModule(const DIType* type) {
 
 // A virtual interface has the same type, but only an instance is in the table under its parent's name and its own.
 bool Modules::NamesInstance(const DICompositeType& module, const Member& member) {
-  const Member& pointer = *std::ranges::find(MembersOf(module), kTablePointer, &Member::name);
-  const auto* table = dyn_cast_or_null<DICompositeType>(PointeeOf(pointer.type));
-  if (table == nullptr) return false;
-  const std::vector<Member>& instances = MembersOf(*table);
+  const Member* pointer = TablePointerOf(module);
+  if (pointer == nullptr) return false;
+  const std::vector<Member>& instances = MembersOf(*TargetOf(*pointer));
   const auto parent = std::ranges::find(instances, &module, &Member::type);
   if (parent == instances.end()) return false;
   llvm::StringRef name = member.name;
@@ -116,6 +115,22 @@ const DICompositeType* Modules::ModuleOf(const llvm::Function& function) {
   }
   const llvm::DITypeRefArray types = definition->getType()->getTypeArray();
   return types.size() < 2 ? nullptr : AsModule(PointeeOf(types[1]));
+}
+
+const Member* Modules::TablePointerOf(const DICompositeType& type) {
+  const std::vector<Member>& members = MembersOf(type);
+  const auto pointer = std::ranges::find(members, kTablePointer, &Member::name);
+  return pointer == members.end() || TargetOf(*pointer) == nullptr ? nullptr : &*pointer;
+}
+
+const Member* Modules::TablePointerOf(const llvm::Function& method) {
+  const llvm::DISubprogram* definition = method.getSubprogram();
+  const auto* owner = definition == nullptr ? nullptr : dyn_cast_or_null<DICompositeType>(definition->getScope());
+  return owner == nullptr ? nullptr : TablePointerOf(*owner);
+}
+
+const DICompositeType* Modules::TargetOf(const Member& pointer) {
+  return dyn_cast_or_null<DICompositeType>(PointeeOf(pointer.type));
 }
 
 std::uint64_t HashOfClass(llvm::StringRef name) { return llvm::xxh3_64bits(name) | 1; }

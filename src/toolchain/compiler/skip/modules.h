@@ -30,6 +30,11 @@ class Modules {
   // What its first parameter points to, if that is a module.
   const llvm::DICompositeType* ModuleOf(const llvm::Function& function);
 
+  // The member of a module, or of the class of a model's method, that points to the table of all modules. Or null.
+  const Member* TablePointerOf(const llvm::DICompositeType& type);
+  const Member* TablePointerOf(const llvm::Function& method);
+  static const llvm::DICompositeType* TargetOf(const Member& pointer);
+
  private:
   bool NamesInstance(const llvm::DICompositeType& module, const Member& member);
   std::uint64_t WordBytes(const llvm::DIType* type);

@@ -3,12 +3,11 @@
 #include <llvm/IR/DebugInfo.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Verifier.h>
-#include <llvm/Transforms/Utils/EscapeEnumerator.h>
 
-#include "toolchain/compiler/pass/runtime_calls.h"
 #include "toolchain/compiler/pass/simulated_time.h"
 #include "toolchain/compiler/skip/cleanups.h"
 #include "toolchain/compiler/skip/dispatch.h"
+#include "toolchain/compiler/skip/evaluations.h"
 #include "toolchain/compiler/skip/exposure.h"
 #include "toolchain/compiler/skip/handles.h"
 #include "toolchain/compiler/skip/segments.h"
@@ -41,13 +40,6 @@ void NoteReadArguments(llvm::Function& function, Helpers& helpers, KnownAccesses
   }
 }
 
-// Another model may come to lie at the same address.
-void ForgetAtDestruction(llvm::Function& function) {
-  if (function.isDeclaration() || !function.getName().ends_with("__SymsD2Ev")) return;
-  llvm::Value* size_bytes = llvm::IRBuilder<>(function.getContext()).getInt64(function.getParamDereferenceableBytes(0));
-  CallRuntime(StartOf(function), abi::skip::kForgetSymbol, {function.getArg(0), size_bytes});
-}
-
 llvm::StringRef ObstacleIn(const llvm::Function& eval_step) {
   if (eval_step.hasOptNone()) return "it is not optimised";
   const llvm::DISubprogram* definition = eval_step.getSubprogram();
@@ -55,14 +47,6 @@ llvm::StringRef ObstacleIn(const llvm::Function& eval_step) {
     return "it has no debug information";
   }
   return llvm::any_of(*eval_step.getParent(), IsRoots) ? "" : "its functions' names are not known";
-}
-
-void ReportEvaluations(llvm::Function& function, SkipOptions options) {
-  if (!options.is_on || function.isDeclaration() || !IsModelsEvalStep(function)) return;
-  CallRuntime(StartOf(function), abi::skip::kBeginSymbol, {llvm::IRBuilder<>(function.getContext()).getInt64(options.audit_period)});
-  // ReportSimulatedTime has made an exception one of these.
-  llvm::EscapeEnumerator ways_out(function);
-  while (const llvm::IRBuilder<>* last = ways_out.Next()) CallRuntime(*last->GetInsertPoint(), abi::skip::kEndSymbol, {});
 }
 
 // Once for each model.
@@ -78,14 +62,17 @@ void ExplainOrdinaryBuild(const llvm::Module& module, SkipOptions options) {
 
 void SkipIdleLogic(llvm::Module& module, llvm::FunctionAnalysisManager& analyses, SkipOptions options) {
   ExplainOrdinaryBuild(module, options);
-  llvm::for_each(module, ForgetAtDestruction);
+  llvm::for_each(module, ReportDestruction);
   if (!options.is_on && llvm::any_of(module, [&](auto& one) { return HasLogic(one) || IsRoots(one); })) {
     return ExposeEverything(module);
   }
-  for (llvm::Function& function : module) ReportEvaluations(function, options);
   Modules modules;
+  for (llvm::Function& function : module) {
+    if (options.is_on && !function.isDeclaration() && IsModelsEvalStep(function))
+      ReportEvaluations(function, modules, options.audit_period, !options.profile_folder.empty());
+  }
   Helpers helpers(analyses);
-  ActivityProfile profile;
+  ActivityProfile profile(options.profile_folder, modules);
   KnownAccesses known;
   for (llvm::Function* function : llvm::to_vector(llvm::make_pointer_range(module))) {
     if (!HasLogic(*function) || function->hasOptNone() || function->isPresplitCoroutine()) continue;

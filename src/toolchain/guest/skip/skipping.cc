@@ -1,8 +1,10 @@
 #include "toolchain/guest/skip/skipping.h"
 
 #include "toolchain/guest/skip/pace.h"
+#include "toolchain/guest/skip/sampler.h"
 #include "toolchain/guest/skip/sleepers.h"
 #include "toolchain/guest/skip/turn.h"
+#include "toolchain/guest/ticks.h"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 constinit bool __tine_skip_is_on = false;
@@ -30,6 +32,7 @@ constinit std::uint64_t next_plan = Pace::kBeforeFirstTrial;
 constinit std::uint64_t next_duty = 0;
 
 [[gnu::noinline]] Instance& FindOrMake(const Function& function, abi::Address module) {
+  const UncountedWork uncounted;
   const auto [entry, is_new] = logic->instances.try_emplace({module, &function}, function, module);
   *function.last_instance = &entry->second;
   if (!is_new) return entry->second;
@@ -71,6 +74,7 @@ bool EndTrial(bool insists) {
 
 // Whoever asks for audits wants logic to sleep, whether or not that pays.
 [[gnu::noinline]] void DoDuty(std::uint64_t asked_audit_period) {
+  const UncountedWork uncounted;
   const bool insists = asked_audit_period != 0;
   const bool was_on = std::exchange(__tine_skip_is_on, false);
   if (was_on && !turns.are_trusted() && !insists) {
@@ -99,9 +103,10 @@ bool EndTrial(bool insists) {
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
 
-void __tine_skip_begin(std::uint64_t asked_audit_period) {
+void __tine_skip_begin(const abi::skip::Model& model, abi::Address object) {
+  if (model.signal_count != 0) Sample(model, *reinterpret_cast<abi::Address*>(object + model.table_offset_bytes));
   if (depth++ != 0) return;
-  if (++evaluations >= next_duty || (__tine_skip_is_on && !turns.are_trusted())) [[unlikely]] DoDuty(asked_audit_period);
+  if (++evaluations >= next_duty || (__tine_skip_is_on && !turns.are_trusted())) [[unlikely]] DoDuty(model.audit_period);
 }
 
 void __tine_skip_end() {
@@ -123,7 +128,9 @@ void __tine_skip_run(const Function& function, std::uint64_t segment, abi::Addre
 void __tine_skip_wake_all() { WakeAllLogic(); }
 
 void __tine_skip_forget(abi::Address begin, std::uint64_t size_bytes) {
+  DropOpenSamples();
   if (!logic.made()) return;
+  const UncountedWork uncounted;
   std::erase_if(logic->instances, [&](const auto& entry) {
     if (entry.second.module - begin >= size_bytes) return false;
     *entry.second.function.last_instance = nullptr;

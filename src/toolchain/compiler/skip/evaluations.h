@@ -1,0 +1,13 @@
+// Tells the runtime when a model is evaluated, and when it is destroyed. See abi/skipping.h.
+#pragma once
+
+#include "toolchain/compiler/skip/modules.h"
+
+namespace tine::skip {
+
+void ReportEvaluations(llvm::Function& eval_step, Modules& modules, std::uint64_t audit_period, bool samples);
+
+// Another model may come to lie at the same address. Does nothing to any other function.
+void ReportDestruction(llvm::Function& function);
+
+}  // namespace tine::skip
