@@ -77,7 +77,7 @@ struct Function {
 // A function's description is named after it.
 inline constexpr char kDescriptionSuffix[] = ".skip";
 
-// A byte, which a function reads as it starts. If that is 0, it calls each of its parts itself. Otherwise it calls
+// A byte, which a function reads as it starts. If that is 0, it is the ordinary build's. Otherwise it calls
 // `Run(&function, segment, module, passing)` for each segment that it reaches.
 inline constexpr char kIsOnSymbol[] = "__tine_skip_is_on";
 inline constexpr char kRunSymbol[] = "__tine_skip_run";

@@ -48,7 +48,7 @@ std::string ObstacleIn(const Arguments& arguments) {
 
 Result<bool> SkipFlags::Take(std::string_view argument) {
   if (argument == "-ftine-skip" || argument == "-fno-tine-skip") {
-    is_on_ = argument == "-ftine-skip";
+    is_on_ = is_asked_for_ = argument == "-ftine-skip";
     return true;
   }
   if (argument.starts_with(kProfileFlag)) {
@@ -70,6 +70,7 @@ Arguments SkipFlags::ForClang(const Arguments& others) const {
   };
   const std::string obstacle = ObstacleIn(others);
   add(obstacle.empty() ? "-tine-skip" : "-tine-skip-obstacle=" + obstacle);
+  if (is_asked_for_) add("-tine-skip-any-size");
   if (audit_period_) add(fmt::format("-tine-skip-audit={}", *audit_period_));
   if (!profile_folder_.empty()) add("-tine-skip-profile=" + profile_folder_);
   return flags;

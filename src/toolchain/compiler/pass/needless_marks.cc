@@ -7,10 +7,10 @@
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/MDBuilder.h>
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
-#include <llvm/Transforms/Utils/Cloning.h>
 #include <llvm/Transforms/Utils/Local.h>
 
 #include "abi/marked_places.h"
+#include "toolchain/compiler/pass/copied_function.h"
 #include "toolchain/compiler/pass/mark_checks.h"
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/second_body.h"
@@ -77,9 +77,8 @@ class TwoBodies {
  private:
   // Chunks are small, and run in the order in which they lie. Bodies between them would spoil the fetching of code.
   BasicBlock* CallOfColdCopy() {
-    llvm::ValueToValueMapTy unused;
-    llvm::Function* copy = llvm::CloneFunction(&function_, unused);
-    copy->setName(function_.getName() + ".marked");
+    llvm::Function* copy = CopyFunction(function_, ".marked");
+    GiveOwnLines(*copy, *function_.getSubprogram());
     copy->addFnAttr(llvm::Attribute::Cold);
     builder_.SetInsertPoint(NewBlock());
     builder_.SetCurrentDebugLocation(llvm::DILocation::get(function_.getContext(), 0, 0, function_.getSubprogram()));

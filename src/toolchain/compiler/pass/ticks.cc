@@ -19,7 +19,7 @@
 #include "abi/skipping.h"
 #include "abi/ticks.h"
 #include "toolchain/compiler/pass/loop_length.h"
-#include "toolchain/compiler/skip/outline.h"
+#include "toolchain/compiler/skip/dispatch.h"
 
 namespace tine {
 namespace {
@@ -192,7 +192,7 @@ Uncounted PlanBranching(llvm::Function& function, const Functions& cycle, const 
                         const UncountedByFunction& callees, Charges& charges) {
   constexpr std::uint64_t kMostUncountedCalls = 2 * abi::kWorkPerTick;
   // A chunk is reached only through an evaluation, which counts. So cutting a function up adds no ticks.
-  if (skip::IsChunk(function)) return {};
+  if (skip::IsCut(function)) return {};
   Uncounted total;
   llvm::SmallVector<llvm::CallBase*> calls;
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
@@ -342,7 +342,7 @@ TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
       PlanCalls(*function, cycle, library, charges);
       PlanStreamBuffer(*function, charges);
       const Uncounted below = PlanBranching(*function, cycle, library, uncounted, charges);
-      if (!skip::IsChunk(*function)) uncounted[function] = below;
+      if (!skip::IsCut(*function)) uncounted[function] = below;
       if (!charges.empty()) plan[function] = std::move(charges);
     }
   }

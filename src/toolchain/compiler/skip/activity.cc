@@ -62,7 +62,7 @@ std::optional<std::uint64_t> ActivityProfile::KeyOf(const Scope& scope, llvm::St
 std::optional<Activity> ActivityProfile::Of(const Scope& scope, const Cell& cell) {
   if (!measured_) measured_ = folder_.empty() ? MeasuredActivity() : ReadActivityUnder(folder_);
   const llvm::StringRef name = RtlNameOf(cell.name);
-  if (name.empty() || (name.starts_with("__V") && (measured_->empty() || getenv("RTLONLY") || cell.local))) return std::nullopt;
+  if (name.empty() || name.starts_with("__V")) return std::nullopt;
   if (measured_->empty()) return IsRoot(scope) && !name.contains(kDot) ? std::nullopt : std::optional(Guess(scope, name));
   if (const std::optional<std::uint64_t> key = KeyOf(scope, name)) {
     const auto found = measured_->find(*key + cell.offset_in_whole_bytes);
@@ -70,7 +70,7 @@ std::optional<Activity> ActivityProfile::Of(const Scope& scope, const Cell& cell
   }
   // No sample sees a signal that Verilator has made a function's variable.
   if (cell.local != nullptr && !cell.name.contains("__Vdly")) return std::nullopt;
-  return name.starts_with("__V") ? Activity() : Guess(scope, name);
+  return Guess(scope, name);
 }
 
 std::vector<abi::activity::Signal> SignalsToSample(const llvm::DICompositeType& table, Modules& modules) {
@@ -79,7 +79,7 @@ std::vector<abi::activity::Signal> SignalsToSample(const llvm::DICompositeType& 
     const llvm::DICompositeType* module = modules.AsModule(instance.type);
     if (module == nullptr) continue;
     for (const Member& member : modules.MembersOf(*module)) {
-      if (member.word_bytes == 0 || member.size_bytes > kMostComparedBytes || member.name.contains("__Vdly")) continue;
+      if (member.word_bytes == 0 || member.size_bytes > kMostComparedBytes || member.name.starts_with("__V")) continue;
       signals.push_back({KeyOfSignal(table.getName(), instance.name, RtlNameOf(member.name)),
                          instance.offset_bytes + member.offset_bytes, static_cast<std::uint32_t>(member.size_bytes),
                          static_cast<std::uint32_t>(member.word_bytes)});

@@ -2,7 +2,11 @@
 
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/Module.h>
+#include <llvm/Transforms/Utils/BasicBlockUtils.h>
 
+#include "toolchain/compiler/pass/copied_function.h"
+#include "toolchain/compiler/pass/runtime_calls.h"
+#include "toolchain/compiler/skip/cleanups.h"
 #include "toolchain/compiler/skip/description.h"
 
 namespace tine::skip {
@@ -10,10 +14,10 @@ namespace {
 
 using llvm::AllocaInst;
 using llvm::BasicBlock;
+using llvm::Instruction;
 using llvm::Value;
 
-// A lighter chunk is also copied into its function, for when nothing is skipped. A call would slow it too much.
-#define kMostInlinedWeight (getenv("INL") ? std::uint64_t(atoi(getenv("INL"))) : 100)
+constexpr llvm::StringLiteral kCutAttribute = "tine-cut";
 
 // Those that the function itself still uses are shared too. They lie in the order in which chunks first use them.
 SharedLocals ShareLocals(llvm::Function& function, llvm::ArrayRef<const Chunk*> chunks, const Cells& cells) {
@@ -55,110 +59,87 @@ bool IsFlat(const llvm::Function& function, const std::vector<Segment>& segments
   return block != nullptr && llvm::isa<llvm::ReturnInst>(block->front());
 }
 
-bool IsWorthInlining(const Chunk& chunk) {
-  return WeightOf(chunk) <= kMostInlinedWeight &&
-         llvm::none_of(chunk, [](const Step& step) { return step.effects.reach != Reach::kNothing; });
+// Where its declaration is.
+llvm::DILocation* FirstLineOf(const llvm::Function& function) {
+  llvm::DISubprogram* definition = function.getSubprogram();
+  return llvm::DILocation::get(function.getContext(), definition->getScopeLine(), 0, definition);
 }
 
-// Fills the segments' gaps.
-class Caller {
- public:
-  Caller(llvm::Function& function, const SharedLocals& shared)
-      : function_(function),
-        builder_(function.getEntryBlock().getTerminator()),
-        kept_(Allocate(shared.kept)),
-        passing_(Allocate(shared.passing)) {
-    llvm::DISubprogram* definition = function.getSubprogram();
-    line_ = llvm::DILocation::get(function.getContext(), definition->getScopeLine(), 0, definition);
-    builder_.SetCurrentDebugLocation(line_);
-    auto* is_on =
-        cast<llvm::GlobalValue>(function.getParent()->getOrInsertGlobal(abi::skip::kIsOnSymbol, builder_.getInt8Ty()));
-    is_on->setDSOLocal(true);
-    is_on_ = builder_.CreateIsNotNull(builder_.CreateLoad(builder_.getInt8Ty(), is_on));
+void FillGaps(llvm::Function& cut, const std::vector<Segment>& segments, Value* description, Value* passing) {
+  llvm::IRBuilder<> builder(cut.getContext());
+  llvm::Type* pointer = builder.getPtrTy();
+  const llvm::FunctionCallee run = cut.getParent()->getOrInsertFunction(
+      abi::skip::kRunSymbol, builder.getVoidTy(), pointer, builder.getInt64Ty(), pointer, pointer);
+  std::uint64_t number = 0;
+  for (const Segment& segment : segments) {
+    if (segment.follows_last) continue;
+    builder.SetInsertPoint(segment.gap->getTerminator());
+    builder.SetCurrentDebugLocation(FirstLineOf(cut));
+    builder.CreateCall(run, {description, builder.getInt64(number++), cut.getArg(0), passing});
   }
+}
 
-  Value* Passing(std::uint64_t offset_bytes) {
-    builder_.SetInsertPoint(function_.getEntryBlock().getTerminator());
-    return builder_.CreateConstInBoundsGEP1_64(builder_.getInt8Ty(), passing_, offset_bytes);
+// if (is_on) return cut(...);
+void Divert(llvm::Function& ordinary, llvm::Function& cut) {
+  // A breakpoint on the function is set at this test, and its parameter must be known there.
+  Instruction& start = *std::find_if(StartOf(ordinary).getIterator(), ordinary.getEntryBlock().end(), [](Instruction& one) {
+    return !llvm::isa<llvm::StoreInst>(one) || !llvm::isa<llvm::Argument>(one.getOperand(0));
+  });
+  for (Instruction& later : llvm::make_early_inc_range(llvm::make_range(start.getIterator(), start.getParent()->end()))) {
+    if (llvm::isa<AllocaInst>(later)) later.moveBefore(&ordinary.getEntryBlock().front());
   }
-
-  // What follows is for when skipping is off.
-  void BeginSegment(BasicBlock* gap, BasicBlock* next) {
-    next_ = next;
-    gap->getTerminator()->eraseFromParent();
-    builder_.SetInsertPoint(gap);
-    builder_.SetCurrentDebugLocation(line_);
-    BasicBlock* on = NewBlock();
-    BasicBlock* off = NewBlock();
-    builder_.CreateCondBr(is_on_, on, off);
-    builder_.SetInsertPoint(on);
-    llvm::Type* pointer = builder_.getPtrTy();
-    builder_.CreateCall(function_.getParent()->getOrInsertFunction(abi::skip::kRunSymbol, builder_.getVoidTy(), pointer,
-                                                                   builder_.getInt64Ty(), pointer, pointer),
-                        {DescriptionOf(function_), builder_.getInt64(segment_count_++), function_.getArg(0), passing_});
-    builder_.CreateBr(next_);
-    builder_.SetInsertPoint(off);
-  }
-
-  void AddChunk(llvm::Function* chunk) { builder_.CreateCall(chunk, {function_.getArg(0), kept_, passing_}); }
-
-  void AddCall(const Blocks& call) {
-    builder_.CreateBr(call.front());
-    call.back()->getTerminator()->eraseFromParent();
-    builder_.SetInsertPoint(call.back());
-  }
-
-  void EndSegment() { builder_.CreateBr(next_); }
-
- private:
-  BasicBlock* NewBlock() { return BasicBlock::Create(function_.getContext(), "", &function_); }
-
-  Value* Allocate(const Frame& frame) {
-    if (frame.size_bytes == 0) return llvm::ConstantPointerNull::get(builder_.getPtrTy());
-    return new AllocaInst(llvm::ArrayType::get(builder_.getInt8Ty(), frame.size_bytes), 0, nullptr,
-                          llvm::Align(abi::skip::kLocalsAlignment), "", function_.getEntryBlock().begin());
-  }
-
-  llvm::Function& function_;
-  llvm::IRBuilder<> builder_;
-  Value* kept_;
-  Value* passing_;
-  llvm::DILocation* line_;
-  Value* is_on_;
-  BasicBlock* next_ = nullptr;
-  std::uint64_t segment_count_ = 0;
-};
+  llvm::IRBuilder<> builder(&start);
+  builder.SetCurrentDebugLocation(FirstLineOf(ordinary));
+  auto* is_on = cast<llvm::GlobalValue>(ordinary.getParent()->getOrInsertGlobal(abi::skip::kIsOnSymbol, builder.getInt8Ty()));
+  is_on->setDSOLocal(true);
+  Instruction* end = llvm::SplitBlockAndInsertIfThen(builder.CreateIsNotNull(builder.CreateLoad(builder.getInt8Ty(), is_on)),
+                                                     &start, /*Unreachable=*/true);
+  builder.SetInsertPoint(end);
+  builder.SetCurrentDebugLocation(FirstLineOf(ordinary));
+  Value* result = builder.CreateCall(&cut, llvm::to_vector_of<Value*>(llvm::make_pointer_range(ordinary.args())));
+  result->getType()->isVoidTy() ? builder.CreateRetVoid() : builder.CreateRet(result);
+  end->eraseFromParent();
+}
 
 }  // namespace
 
-void Dispatch(llvm::Function& function, const std::vector<Segment>& segments, const Cells& cells) {
+llvm::Function* CopyToCut(llvm::Function& ordinary) {
+  llvm::Function* cut = CopyFunction(ordinary, ".cut");
+  cut->removeFnAttr(llvm::Attribute::InlineHint);
+  cut->removeFnAttr(llvm::Attribute::AlwaysInline);
+  cut->addFnAttr(llvm::Attribute::NoInline);
+  cut->addFnAttr(kCutAttribute);
+  return cut;
+}
+
+bool IsCut(const llvm::Function& function) { return function.hasFnAttribute(kCutAttribute); }
+
+void Dispatch(llvm::Function& ordinary, llvm::Function& cut, const std::vector<Segment>& segments, const Cells& cells) {
   std::vector<const Chunk*> chunks;
   for (const Segment& segment : segments) llvm::append_range(chunks, llvm::make_pointer_range(segment.chunks));
-  const SharedLocals shared = ShareLocals(function, chunks, cells);
-  const bool is_flat = IsFlat(function, segments, shared);
-  Caller caller(function, shared);
+  const SharedLocals shared = ShareLocals(cut, chunks, cells);
   std::vector<llvm::Function*> outlined;
-  for (auto first = segments.begin(); first != segments.end();) {
-    const auto end = std::find_if_not(first + 1, segments.end(), std::mem_fn(&Segment::follows_last));
-    caller.BeginSegment(first->gap, end[-1].gap->getSingleSuccessor());
-    for (; first != end; ++first) {
-      for (const Chunk& chunk : first->chunks) {
-        outlined.push_back(Outline(function, chunk, outlined.size(), cells, shared));
-        outlined.back()->addFnAttr(IsWorthInlining(chunk) ? llvm::Attribute::AlwaysInline : llvm::Attribute::NoInline);
-        caller.AddChunk(outlined.back());
-      }
-      for (const Call& call : first->calls) caller.AddCall(call.blocks);
-    }
-    caller.EndSegment();
+  for (const Chunk* chunk : chunks) outlined.push_back(Outline(cut, *chunk, outlined.size(), cells, shared));
+  Describe(ordinary, segments, outlined, cells, shared.kept, IsFlat(cut, segments, shared));
+  llvm::IRBuilder<> builder(&cut.getEntryBlock().front());
+  Value* passing = llvm::ConstantPointerNull::get(builder.getPtrTy());
+  if (shared.passing.size_bytes != 0) {
+    passing = builder.CreateAlloca(llvm::ArrayType::get(builder.getInt8Ty(), shared.passing.size_bytes));
+    cast<AllocaInst>(passing)->setAlignment(llvm::Align(abi::skip::kLocalsAlignment));
   }
-  Describe(function, segments, outlined, cells, shared.kept, is_flat);
-  for (llvm::Instruction& instruction : llvm::make_early_inc_range(function.getEntryBlock())) {
+  FillGaps(cut, segments, DescriptionOf(ordinary), passing);
+  llvm::EliminateUnreachableBlocks(cut);  // The calls, which the runtime now makes.
+  builder.SetInsertPoint(cut.getEntryBlock().getTerminator());
+  for (llvm::Instruction& instruction : llvm::make_early_inc_range(cut.getEntryBlock())) {
     auto* local = llvm::dyn_cast<AllocaInst>(&instruction);
     if (local == nullptr) continue;
     if (shared.passing.offsets.contains(local))
-      local->replaceAllUsesWith(caller.Passing(shared.passing.offsets.at(local)));
+      local->replaceAllUsesWith(builder.CreateConstInBoundsGEP1_64(builder.getInt8Ty(), passing, shared.passing.offsets.at(local)));
     if (local->use_empty()) local->eraseFromParent();
   }
+  GiveOwnLines(cut, *ordinary.getSubprogram());
+  RestoreCleanups(cut);
+  Divert(ordinary, cut);
 }
 
 }  // namespace tine::skip

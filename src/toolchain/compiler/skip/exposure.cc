@@ -177,7 +177,7 @@ void ListExposedSignals(llvm::Module& module, Modules& modules, const KnownAcces
   if (!FollowHandles(module, modules, exposed)) return ExposeEverything(module);
   Lister lister(module, known);
   for (llvm::Function& function : module) {
-    if (!function.isDeclaration()) lister.Add(function);
+    if (!function.isDeclaration() && !known.ordinary_functions.contains(&function)) lister.Add(function);
   }
   llvm::append_range(exposed, lister.Merged());
   Define(module, exposed);

@@ -13,6 +13,7 @@ namespace tine::skip {
 struct KnownAccesses {
   llvm::DenseSet<const llvm::Instruction*> writers;  // Those in chunks, which report their changes.
   llvm::DenseSet<const llvm::Use*> read_arguments;   // Of pure helpers.
+  llvm::DenseSet<const llvm::Function*> ordinary_functions;  // Each runs only while nothing sleeps.
 };
 
 // Adds the file's abi::skip::Exposed. Functions that set a model up are made to wake everything instead.

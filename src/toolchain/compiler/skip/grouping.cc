@@ -9,7 +9,7 @@ namespace {
 
 // What a chunk costs, in instructions: to pass over, to wake and compare, and when its flag is mispredicted.
 double Knob(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
-const double kPassCost = Knob("GP", 3);
+const double kPassCost = Knob("GP", 0.3);
 const double kRunCost = Knob("GR", 120);
 const double kSurpriseCost = Knob("GS", 60);
 const double kMostWeight = Knob("GM", 2000);

@@ -133,6 +133,16 @@ const DICompositeType* Modules::TargetOf(const Member& pointer) {
   return dyn_cast_or_null<DICompositeType>(PointeeOf(pointer.type));
 }
 
+std::size_t Modules::CountSignals(const DICompositeType& table) {
+  const auto [count, is_new] = signal_counts_.try_emplace(&table);
+  if (!is_new) return count->second;
+  for (const Member& instance : MembersOf(table)) {
+    if (const DICompositeType* module = AsModule(instance.type))
+      count->second += llvm::count_if(MembersOf(*module), [](const Member& one) { return one.word_bytes != 0; });
+  }
+  return count->second;
+}
+
 std::uint64_t HashOfClass(llvm::StringRef name) { return llvm::xxh3_64bits(name) | 1; }
 
 }  // namespace tine::skip

@@ -34,6 +34,8 @@ class Modules {
   const Member* TablePointerOf(const llvm::DICompositeType& type);
   const Member* TablePointerOf(const llvm::Function& method);
   static const llvm::DICompositeType* TargetOf(const Member& pointer);
+  // In all the modules of such a table.
+  std::size_t CountSignals(const llvm::DICompositeType& table);
 
  private:
   bool NamesInstance(const llvm::DICompositeType& module, const Member& member);
@@ -44,6 +46,7 @@ class Modules {
   llvm::DenseMap<const llvm::DIType*, std::uint64_t> word_bytes_;
   llvm::DenseMap<const llvm::DIType*, bool> is_module_;
   llvm::DenseMap<const Member*, bool> is_fixed_;
+  llvm::DenseMap<const llvm::DIType*, std::size_t> signal_counts_;
 };
 
 // For abi::skip::Scope::module_class.

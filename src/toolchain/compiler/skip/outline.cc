@@ -1,10 +1,10 @@
 #include "toolchain/compiler/skip/outline.h"
 
-#include <llvm/IR/DIBuilder.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
 
+#include "toolchain/compiler/pass/copied_function.h"
 #include "toolchain/compiler/skip/cleanups.h"
 
 namespace tine::skip {
@@ -29,7 +29,6 @@ class Outliner {
     chunk_->setAttributes(
         llvm::AttributeList::get(whole.getContext(), attributes.getFnAttrs(), {}, {attributes.getParamAttrs(0), {}}));
     if (whole.hasPersonalityFn()) chunk_->setPersonalityFn(whole.getPersonalityFn());
-    chunk_->removeFnAttr(llvm::Attribute::InlineHint);
     chunk_->addFnAttr(kChunkAttribute);
     builder_.SetInsertPoint(NewBlock());
     events_ = builder_.CreateAlloca(builder_.getInt32Ty());
@@ -54,7 +53,7 @@ class Outliner {
         if (Value* own = OwnVersionOf(operand); own != operand) operand.set(own);
       }
     }
-    MoveLines();
+    GiveOwnLines(*chunk_, *whole_.getSubprogram());
     RestoreCleanups(*chunk_);
     return chunk_;
   }
@@ -145,27 +144,6 @@ class Outliner {
     copy->insertBefore(local != nullptr ? events_ : start_);
     copy->setDebugLoc({});
     return own_[source] = copy;
-  }
-
-  void MoveLines() {
-    llvm::DISubprogram* old = whole_.getSubprogram();
-    llvm::DIBuilder debug(*whole_.getParent(), /*AllowUnresolved=*/false, old->getUnit());
-    llvm::DISubprogram* own = debug.createFunction(old->getScope(), old->getName(), chunk_->getName(), old->getFile(),
-                                                   old->getLine(), old->getType(), old->getScopeLine(), old->getFlags(),
-                                                   old->getSPFlags() | llvm::DISubprogram::SPFlagLocalToUnit);
-    chunk_->setSubprogram(own);
-    for (Instruction& instruction : llvm::instructions(*chunk_)) {
-      instruction.setMetadata(llvm::LLVMContext::MD_loop, nullptr);
-      const llvm::DILocation* place = instruction.getDebugLoc();
-      if (place == nullptr) continue;
-      while (place->getInlinedAt() != nullptr) place = place->getInlinedAt();
-      instruction.setDebugLoc(llvm::DILocation::get(whole_.getContext(), place->getLine(), place->getColumn(), own));
-    }
-    llvm::DILocalVariable* self = debug.createParameterVariable(own, "vlSelf", 1, old->getFile(), old->getLine(),
-                                                                old->getType()->getTypeArray()[1], true);
-    debug.insertDbgValueIntrinsic(chunk_->getArg(0), self, debug.createExpression(),
-                                  llvm::DILocation::get(whole_.getContext(), old->getLine(), 0, own), start_);
-    debug.finalizeSubprogram(own);
   }
 
   llvm::Function& whole_;

@@ -5,7 +5,6 @@
 #include <llvm/IR/Verifier.h>
 
 #include "toolchain/compiler/pass/simulated_time.h"
-#include "toolchain/compiler/skip/cleanups.h"
 #include "toolchain/compiler/skip/dispatch.h"
 #include "toolchain/compiler/skip/evaluations.h"
 #include "toolchain/compiler/skip/exposure.h"
@@ -49,10 +48,18 @@ llvm::StringRef ObstacleIn(const llvm::Function& eval_step) {
   return llvm::any_of(*eval_step.getParent(), IsRoots) ? "" : "its functions' names are not known";
 }
 
+// Also if its size is not known.
+bool IsTooSmall(const Member* table_pointer, Modules& modules, SkipOptions options) {
+  constexpr std::size_t kLeastSignals = 1000;
+  return !options.is_asked_for &&
+         (table_pointer == nullptr || modules.CountSignals(*Modules::TargetOf(*table_pointer)) < kLeastSignals);
+}
+
 // Once for each model.
-void ExplainOrdinaryBuild(const llvm::Module& module, SkipOptions options) {
+void ExplainOrdinaryBuild(const llvm::Module& module, Modules& modules, SkipOptions options) {
   for (const llvm::Function& function : module) {
     if (function.isDeclaration() || !IsModelsEvalStep(function)) continue;
+    if (IsTooSmall(modules.TablePointerOf(function), modules, options)) continue;
     const llvm::StringRef obstacle = options.is_on ? ObstacleIn(function) : options.obstacle;
     if (!obstacle.empty()) llvm::errs() << "tine-c++: note: this model will not skip idle logic: " << obstacle << '\n';
   }
@@ -61,14 +68,15 @@ void ExplainOrdinaryBuild(const llvm::Module& module, SkipOptions options) {
 }  // namespace
 
 void SkipIdleLogic(llvm::Module& module, llvm::FunctionAnalysisManager& analyses, SkipOptions options) {
-  ExplainOrdinaryBuild(module, options);
+  Modules modules;
+  ExplainOrdinaryBuild(module, modules, options);
   llvm::for_each(module, ReportDestruction);
   if (!options.is_on && llvm::any_of(module, [&](auto& one) { return HasLogic(one) || IsRoots(one); })) {
     return ExposeEverything(module);
   }
-  Modules modules;
   for (llvm::Function& function : module) {
-    if (options.is_on && !function.isDeclaration() && IsModelsEvalStep(function))
+    if (options.is_on && !function.isDeclaration() && IsModelsEvalStep(function) &&
+        !IsTooSmall(modules.TablePointerOf(function), modules, options))
       ReportEvaluations(function, modules, options.audit_period, !options.profile_folder.empty());
   }
   Helpers helpers(analyses);
@@ -78,15 +86,20 @@ void SkipIdleLogic(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
     if (!HasLogic(*function) || function->hasOptNone() || function->isPresplitCoroutine()) continue;
     const llvm::DICompositeType* own_module = modules.ModuleOf(*function);
     if (own_module == nullptr) continue;
-    Cells cells(*function, *own_module, modules);
-    std::vector<Segment> segments = TakeSegments(*function, helpers, cells);
-    if (!segments.empty()) {
-      NoteReadArguments(*function, helpers, known);
-      PlanChunks(segments, helpers, cells, profile);
-      NoteAccesses(segments, known);
-      Dispatch(*function, segments, cells);
+    if (IsTooSmall(modules.TablePointerOf(*own_module), modules, options)) continue;
+    llvm::Function* cut = CopyToCut(*function);
+    Cells cells(*cut, *own_module, modules);
+    std::vector<Segment> segments = TakeSegments(*cut, helpers, cells);
+    if (segments.empty()) {
+      analyses.clear(*cut, cut->getName());
+      cut->eraseFromParent();
+      continue;
     }
-    RestoreCleanups(*function);
+    NoteReadArguments(*cut, helpers, known);
+    PlanChunks(segments, helpers, cells, profile);
+    NoteAccesses(segments, known);
+    Dispatch(*function, *cut, segments, cells);
+    known.ordinary_functions.insert(function);
   }
   ListExposedSignals(module, modules, known);
   // Clang's own check is left out of its releases.

@@ -10,9 +10,9 @@ namespace {
 std::uint64_t Knob(const char* name, std::uint64_t usual) { const char* t = getenv(name); return t ? atoi(t) : usual; }
 // In the units of a chunk's weight. See journal/skipping.md.
 #define kRunCost Knob("RUN", 30)
-#define kComparingCost Knob("CMP", 40)
-#define kWindowCost Knob("WIN", 20)
-#define kSurpriseCost Knob("SUR", 60)
+#define kComparingCost Knob("CMP", 15)
+#define kWindowCost Knob("WIN", 8)
+#define kSurpriseCost Knob("SUR", 20)
 #define kMostPercent Knob("PCT", 90)
 constexpr int kRounds = 6;
 
