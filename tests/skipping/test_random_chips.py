@@ -11,7 +11,7 @@ import pytest
 from random_chips import random_chip
 from skipping_builds import PLAIN, VERILATORS, Model, call
 
-from harness.build import shared_folder
+from harness.build import REPO, shared_folder
 
 SEEDS = range(*map(int, os.environ.get("TINE_SKIPPING_SEEDS", "0:2").split(":")))
 BENCH = Path(__file__).with_name("random_bench.cpp")
@@ -94,24 +94,22 @@ def test_another_compiler_may_build_the_bench(tine):
     assert first_difference(tine, program, chip.plain(), 0) is None
 
 
-# Each stands between the model and one function of the runtime's. See abi/skipping.h, and ChunkState.
-DROP_EVENT = "void REAL(void*, int); void WRAPPED(void* chunk, int events) { REAL(chunk, events & ~%d); }"
+# See planted.cpp.
 PLANTED = {
-    "setting up wakes nothing": ("wake_all", "void WRAPPED(void) {}"),
-    "a call counts as pure": ("after", DROP_EVENT % 1),
-    "a changed memory wakes nothing": ("after", DROP_EVENT % 2),
-    "a memory is never exposed": ("after", DROP_EVENT % 4),
-    "the first reader is not woken": ("after", "void REAL(void*, int); void WRAPPED(char** chunk, int events) {"
-                                      " char* all = chunk[2]; chunk[2] += 16 * (all < chunk[3]); REAL(chunk, events); chunk[2] = all; }"),
-    "exposed signals are not compared": ("before", "_Bool REAL(void*); _Bool WRAPPED(char** c) { return *c[4] != 4 && REAL(c); }"),
+    "setting up wakes nothing": "kSettingUpWakesNothing",
+    "a call counts as pure": "kCallIsPure",
+    "a changed memory wakes nothing": "kArrayIsUnchanged",
+    "a memory is never exposed": "kMemoryIsUnused",
+    "some readers are not woken": "kReadsAreMissing",
+    "exposed signals are not compared": "kNothingIsExposed",
 }
 
 
 def planted(chip, bug, audit):
-    function, text = f"__tine_skip_{PLANTED[bug][0]}", PLANTED[bug][1]
-    name = f"{bug.replace(' ', '_')}{audit}"
-    (chip.folder / f"{name}.c").write_text(text.replace("WRAPPED", f"__wrap_{function}").replace("REAL", f"__real_{function}"))
-    return chip.model.link(name, chip.logic(audit), chip.bench(), "-xc", f"{name}.c", "-xnone", f"-Wl,--wrap={function}", "-std=c11")
+    lie = chip.build(f"{PLANTED[bug]}.o", lambda name: chip.model.compile(
+        BENCH.with_name("planted.cpp"), name, "-g0", f"-DBUG={PLANTED[bug]}", f"-I{REPO}/src"))
+    return chip.model.link(f"{PLANTED[bug]}{audit}", chip.logic(audit), chip.bench(), lie,
+                           "-Wl,--wrap=__tine_skip_run,--wrap=__tine_skip_wake_all")
 
 
 @pytest.mark.parametrize("bug", PLANTED)
@@ -126,7 +124,7 @@ def test_a_sound_model_passes_an_audit_of_every_evaluation(tine):
     assert first_difference(tine, chip.model.link("audited", chip.logic(1), chip.bench()), chip.plain(), 0) is None
 
 
-@pytest.mark.parametrize("bug", ["a changed memory wakes nothing", "a call counts as pure", "the first reader is not woken"])
+@pytest.mark.parametrize("bug", ["a changed memory wakes nothing", "a call counts as pure", "some readers are not woken"])
 def test_the_audit_aborts_the_job_at_a_planted_bug(tine, bug):
     outcome = tine.run(planted(Chip("verilator", 0), bug, 1), "--", 0, -1)
     assert outcome.result["status"] == "aborted" and "-fno-tine-skip" in outcome.stderr, outcome
