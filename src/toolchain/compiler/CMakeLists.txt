@@ -10,7 +10,7 @@ add_library(tine_pass MODULE assembly_text.cc pass/assembly.cc pass/facet_ids.cc
             pass/shared_definitions.cc pass/stream_buffers.cc pass/ticks.cc pass/visible_stores.cc pass/whole_variables.cc)
 target_sources(tine_pass PRIVATE pass/mark_checks.cc pass/narrow_loads.cc pass/needless_marks.cc pass/second_body.cc pass/second_body_scopes.cc)
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_sources(tine_pass PRIVATE pass/copied_function.cc pass/fewer_spills.cc pass/near_bases.cc pass/model_functions.cc pass/signal_accesses.cc pass/debug_notes.cc pass/idle_plusargs.cc)
+target_sources(tine_pass PRIVATE pass/copied_function.cc pass/fewer_spills.cc pass/model_functions.cc pass/signal_accesses.cc pass/debug_notes.cc pass/idle_plusargs.cc)
 target_sources(tine_pass PRIVATE pass/arguments.cc pass/counted_errors.cc pass/waveform_calls.cc pass/reseeding.cc pass/simulated_time.cc pass/time_stamp.cc)
 target_sources(tine_pass PRIVATE skip/activity.cc skip/cells.cc skip/cleanups.cc skip/description.cc skip/dispatch.cc skip/effects.cc skip/evaluations.cc skip/exposure.cc skip/grouping.cc skip/handles.cc
                skip/helpers.cc skip/measured_activity.cc skip/modules.cc skip/outline.cc skip/plan.cc skip/segments.cc skip/settings.cc skip/skip_idle_logic.cc skip/statements.cc)

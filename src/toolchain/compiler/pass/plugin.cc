@@ -17,7 +17,6 @@
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/model_functions.h"
 #include "toolchain/compiler/pass/narrow_loads.h"
-#include "toolchain/compiler/pass/near_bases.h"
 #include "toolchain/compiler/pass/needless_marks.h"
 #include "toolchain/compiler/pass/reseeding.h"
 #include "toolchain/compiler/pass/runtime_calls.h"
@@ -99,17 +98,13 @@ struct HidePass : llvm::PassInfoMixin<HidePass> {
   }
 };
 
-bool HoldsLogic(const llvm::Function& function) {
-  return EvaluatedModuleOf(function) != nullptr || skip::IsChunk(function);
-}
-
 struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
     for (llvm::Function& function : module) {
-      if (!HoldsLogic(function)) continue;
+      if (EvaluatedModuleOf(function) == nullptr && !skip::IsChunk(function)) continue;
       KeepSignalsInModule(function, function_analyses.getResult<llvm::AAManager>(function));
       function_analyses.invalidate(function, llvm::PreservedAnalyses::none());
     }
@@ -122,9 +117,6 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
     AddTicks(module, ticks);
     if (with_marks) SkipNeedlessMarks(module);
     for (llvm::Function& function : module) KeepLoadsNarrow(function);
-    for (llvm::Function& function : module) {
-      if (HoldsLogic(function) && !function.hasFnAttribute(llvm::Attribute::Cold)) UseNearBases(function);
-    }
     VouchForCode(module);
     AddTicksToAssembly(module);
     SeparateSharedDefinitions(module, with_marks);
