@@ -7,8 +7,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "abi/activity.h"
-
 namespace tine::abi::skip {
 
 // Where a function finds a module: `offset_bytes` after some base.
@@ -81,14 +79,7 @@ inline constexpr char kDescriptionSuffix[] = ".skip";
 // `Run(&function, segment, module, passing)` for each segment that it reaches.
 inline constexpr char kIsOnSymbol[] = "__tine_skip_is_on";
 inline constexpr char kRunSymbol[] = "__tine_skip_run";
-
-struct Model {
-  std::uint64_t audit_period;        // 0 for the usual one.
-  std::uint64_t table_offset_bytes;  // Of the pointer to the table of its modules.
-  const activity::Signal* signals;
-  std::uint64_t signal_count;  // 0 unless it is to be sampled.
-};
-// Around each evaluation, however that ends. The first takes the Model, and the object that is evaluated.
+// Around each evaluation of a model, however that ends. The first takes the period of audits, or 0 for the usual one.
 inline constexpr char kBeginSymbol[] = "__tine_skip_begin";
 inline constexpr char kEndSymbol[] = "__tine_skip_end";
 // Code that sets a model up writes all of it, and calls this.

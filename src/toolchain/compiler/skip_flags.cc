@@ -8,7 +8,6 @@ namespace tine {
 namespace {
 
 constexpr std::string_view kAuditFlag = "-ftine-skip-audit=";
-constexpr std::string_view kProfileFlag = "-ftine-skip-profile=";
 constexpr unsigned kOldestVerilator = 5'006;
 constexpr unsigned kNewestVerilator = 5'054;
 
@@ -51,11 +50,6 @@ Result<bool> SkipFlags::Take(std::string_view argument) {
     is_on_ = is_asked_for_ = argument == "-ftine-skip";
     return true;
   }
-  if (argument.starts_with(kProfileFlag)) {
-    profile_folder_ = argument.substr(kProfileFlag.size());
-    if (profile_folder_.empty()) return Fail(ErrorKind::kBadInput, "{} needs the --out folder of a run", argument);
-    return true;
-  }
   if (!argument.starts_with(kAuditFlag)) return false;
   audit_period_ = NumberIn(argument.substr(kAuditFlag.size()));
   if (audit_period_.value_or(0) == 0) return Fail(ErrorKind::kBadInput, "{} needs a number from 1 up", argument);
@@ -72,7 +66,6 @@ Arguments SkipFlags::ForClang(const Arguments& others) const {
   add(obstacle.empty() ? "-tine-skip" : "-tine-skip-obstacle=" + obstacle);
   if (is_asked_for_) add("-tine-skip-any-size");
   if (audit_period_) add(fmt::format("-tine-skip-audit={}", *audit_period_));
-  if (!profile_folder_.empty()) add("-tine-skip-profile=" + profile_folder_);
   return flags;
 }
 

@@ -14,7 +14,7 @@ target_sources(tine_guest PRIVATE outbox.cc linux/stored_files.cc)
 target_sources(tine_guest PRIVATE bench_refusals.cc direct_start.cc linux/host_paths.cc linux/unstored_bytes.cc
   linux/user_folder.cc)
 target_sources(tine_guest PRIVATE told_positions.cc linux/detached_files.cc linux/disputed_names.cc linux/name_changes.cc stream_calls.cc kept_readers.cc buffered_writers.cc)
-target_sources(tine_guest PRIVATE skip/instance.cc skip/sampler.cc skip/skipping.cc skip/sleepers.cc skip/tables.cc skip/turn.cc skip/wiring.cc)
+target_sources(tine_guest PRIVATE skip/instance.cc skip/skipping.cc skip/sleepers.cc skip/tables.cc skip/turn.cc skip/wiring.cc)
 # Each system call's name, for messages.
 find_file(SYSTEM_CALL_NUMBERS asm/unistd_64.h REQUIRED)
 file(STRINGS ${SYSTEM_CALL_NUMBERS} names REGEX "^#define __NR_")

@@ -19,7 +19,6 @@
 #include "toolchain/guest/profiles.h"
 #include "toolchain/guest/regexes.h"
 #include "toolchain/guest/simulated_time.h"
-#include "toolchain/guest/skip/sampler.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
@@ -159,7 +158,6 @@ void ExitWithStatus(int status) {
   if (task.is_root()) {
     CheckTimeoutNow();
     BeforePassing();
-    skip::WriteActivity();
     FlushStreams();
     Exit({});
   }
@@ -173,7 +171,6 @@ void FinishChild(std::span<const char> value) {
   CheckNoErrorWasCounted();
   CheckNamedContainers();
   WriteChildsProfile();
-  skip::WriteActivity();
   FlushWriters();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
   FreeRegexCopies();

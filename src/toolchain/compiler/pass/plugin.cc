@@ -39,7 +39,6 @@ llvm::cl::opt<bool> with_skipping("tine-skip", llvm::cl::desc("Skip a model's id
 llvm::cl::opt<bool> skip_any_size("tine-skip-any-size", llvm::cl::desc("Even that of a small model"));
 llvm::cl::opt<std::string> skip_obstacle("tine-skip-obstacle", llvm::cl::desc("Why that is off, against the wish"));
 llvm::cl::opt<unsigned> audit_period("tine-skip-audit", llvm::cl::desc("Audit one evaluation of this many"));
-llvm::cl::opt<std::string> skip_profile("tine-skip-profile", llvm::cl::desc("The folder of an earlier run"));
 
 // Runs before inlining, while functions still have their names.
 struct PreparePass : llvm::PassInfoMixin<PreparePass> {
@@ -75,7 +74,7 @@ struct SkipPass : llvm::PassInfoMixin<SkipPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     SkipIdleLogic(module, analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager(),
-                  {.is_on = with_skipping, .is_asked_for = skip_any_size, .obstacle = skip_obstacle, .audit_period = audit_period, .profile_folder = skip_profile});
+                  {.is_on = with_skipping, .is_asked_for = skip_any_size, .obstacle = skip_obstacle, .audit_period = audit_period});
     return llvm::PreservedAnalyses::none();
   }
 };

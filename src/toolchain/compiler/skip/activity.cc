@@ -36,56 +36,21 @@ const ActivityProfile::SignalCounts& ActivityProfile::CountsIn(const Scope& scop
   return entry->second;
 }
 
-Activity ActivityProfile::Guess(const Scope& scope, llvm::StringRef path) {
+Activity ActivityProfile::OfRtlName(const Scope& scope, llvm::StringRef path) {
   llvm::StringRef instance = ParentOf(path);
   while (!instance.empty() && CountsIn(scope).lookup(instance) < kLeastSignals) instance = ParentOf(instance);
   const auto [entry, is_new] = of_instance_.try_emplace((IsRoot(scope) ? "" : scope.name.str()) + instance.str());
   if (is_new) {
     std::mt19937_64 dice(llvm::xxh3_64bits(entry->first()));
-    // What never changed in a sample may yet do so, and then likely with the rest of its instance.
-    for (int i = 0; i < (measured_->empty() ? kGuessedChanges : 1); ++i) entry->second.set(dice() % entry->second.size());
+    for (int i = 0; i < kGuessedChanges; ++i) entry->second.set(dice() % entry->second.size());
   }
   return entry->second;
 }
 
-// A function may serve many instances, and goes by the first.
-std::optional<std::uint64_t> ActivityProfile::KeyOf(const Scope& scope, llvm::StringRef path) {
-  const Member* pointer = modules_.TablePointerOf(*scope.type);
-  if (pointer == nullptr) return std::nullopt;
-  const llvm::DICompositeType& table = *Modules::TargetOf(*pointer);
-  const std::vector<Member>& instances = modules_.MembersOf(table);
-  auto instance = std::ranges::find(instances, scope.name, &Member::name);
-  if (instance == instances.end()) instance = std::ranges::find(instances, scope.type, &Member::type);
-  return instance == instances.end() ? std::nullopt : std::optional(KeyOfSignal(table.getName(), instance->name, path));
-}
-
-std::optional<Activity> ActivityProfile::Of(const Scope& scope, const Cell& cell) {
-  if (!measured_) measured_ = folder_.empty() ? MeasuredActivity() : ReadActivityUnder(folder_);
-  const llvm::StringRef name = RtlNameOf(cell.name);
-  if (name.empty() || name.starts_with("__V")) return std::nullopt;
-  if (measured_->empty()) return IsRoot(scope) && !name.contains(kDot) ? std::nullopt : std::optional(Guess(scope, name));
-  if (const std::optional<std::uint64_t> key = KeyOf(scope, name)) {
-    const auto found = measured_->find(*key + cell.offset_in_whole_bytes);
-    if (found != measured_->end()) return found->second;
-  }
-  // No sample sees a signal that Verilator has made a function's variable.
-  if (cell.local != nullptr && !cell.name.contains("__Vdly")) return std::nullopt;
-  return Guess(scope, name);
-}
-
-std::vector<abi::activity::Signal> SignalsToSample(const llvm::DICompositeType& table, Modules& modules) {
-  std::vector<abi::activity::Signal> signals;
-  for (const Member& instance : modules.MembersOf(table)) {
-    const llvm::DICompositeType* module = modules.AsModule(instance.type);
-    if (module == nullptr) continue;
-    for (const Member& member : modules.MembersOf(*module)) {
-      if (member.word_bytes == 0 || member.size_bytes > kMostComparedBytes || member.name.starts_with("__V")) continue;
-      signals.push_back({KeyOfSignal(table.getName(), instance.name, RtlNameOf(member.name)),
-                         instance.offset_bytes + member.offset_bytes, static_cast<std::uint32_t>(member.size_bytes),
-                         static_cast<std::uint32_t>(member.word_bytes)});
-    }
-  }
-  return signals;
+std::optional<Activity> ActivityProfile::Of(const Scope& scope, llvm::StringRef member) {
+  const llvm::StringRef name = RtlNameOf(member);
+  if (name.empty() || name.starts_with("__V") || (IsRoot(scope) && !name.contains(kDot))) return std::nullopt;
+  return OfRtlName(scope, name);
 }
 
 }  // namespace tine::skip

@@ -11,6 +11,7 @@ namespace {
 
 using llvm::dyn_cast;
 
+constexpr std::uint64_t kMostComparedBytes = 2048;
 // Past this, comparing the one entry that is written beats comparing the array.
 constexpr std::uint64_t kMostWholeArrayBytes = 64;
 constexpr int kMostChoices = 256;
@@ -45,7 +46,7 @@ Cells::Cells(llvm::Function& function, const llvm::DICompositeType& module, Modu
     : function_(function),
       module_(module),
       modules_(modules),
-      scopes_{{{abi::skip::Scope::kLocals, 0, 0}, module.getName(), &modules.MembersOf(module), &module}} {}
+      scopes_{{{abi::skip::Scope::kLocals, 0, 0}, module.getName(), &modules.MembersOf(module)}} {}
 
 bool Cells::Trace(llvm::Value* value, Address address, llvm::SmallVectorImpl<Address>& found, int depth) {
   while (auto* element = dyn_cast<llvm::GEPOperator>(value)) {
@@ -70,7 +71,7 @@ bool Cells::Trace(llvm::Value* value, Address address, llvm::SmallVectorImpl<Add
 std::uint32_t Cells::ScopeOf(std::int64_t base, std::uint64_t offset, const llvm::DICompositeType& type,
                              llvm::StringRef name) {
   const auto [entry, is_new] = scope_numbers_.try_emplace({base, offset}, scopes_.size());
-  if (is_new) scopes_.push_back({{base, offset, HashOfClass(type.getName())}, name, &modules_.MembersOf(type), &type});
+  if (is_new) scopes_.push_back({{base, offset, HashOfClass(type.getName())}, name, &modules_.MembersOf(type)});
   return entry->second;
 }
 
@@ -118,7 +119,7 @@ CellId Cells::CellOf(const Object& object, std::uint64_t offset_bytes, std::uint
   const auto [entry, is_new] = cell_numbers_.try_emplace({object.scope, object.local, offset_bytes}, cells_.size());
   if (is_new) {
     cells_.push_back({object.scope, object.local, offset_bytes, size_bytes, object.member.name,
-                      object.member.size_bytes > kMostComparedBytes, offset_bytes - object.member.offset_bytes});
+                      object.member.size_bytes > kMostComparedBytes});
   }
   return entry->second;
 }
@@ -178,7 +179,7 @@ std::vector<CellId> Cells::Representatives() const {
   // Only the table's own modules are known to lie apart.
   llvm::DenseMap<std::uint64_t, std::int64_t> base_of_class;
   llvm::DenseSet<std::uint64_t> ambiguous;
-  for (const auto& [place, name, members, type] : scopes_) {
+  for (const auto& [place, name, members] : scopes_) {
     if (base_of_class.try_emplace(place.module_class, place.base).first->second != place.base) {
       ambiguous.insert(place.module_class);
     }

@@ -21,17 +21,12 @@ struct Cell {
   std::uint64_t size_bytes;
   llvm::StringRef name;  // Verilator's, of the whole.
   bool is_memory;
-  std::uint64_t offset_in_whole_bytes;
 };
-
-// A larger signal is a memory.
-inline constexpr std::uint64_t kMostComparedBytes = 2048;
 
 struct Scope {
   abi::skip::Scope place;
   llvm::StringRef name;                // Of the instance, or else of its class.
   const std::vector<Member>* members;  // The function's locals go by those of its own module.
-  const llvm::DICompositeType* type;
 };
 
 struct Target {

@@ -5,8 +5,6 @@
 
 #include <map>
 
-#include "toolchain/compiler/skip/constants.h"
-
 namespace tine::skip {
 namespace {
 
@@ -54,6 +52,19 @@ void AddUses(const Chunk& chunk, const Cells& cells, const Frame& kept, std::vec
       all.push_back(use);
     }
   }
+}
+
+llvm::GlobalVariable* DefineConstant(llvm::Module& module, llvm::Constant* value) {
+  auto* variable = new llvm::GlobalVariable(module, value->getType(), true, llvm::GlobalValue::PrivateLinkage, value);
+  variable->setAlignment(llvm::Align(alignof(std::uint64_t)));
+  return variable;
+}
+
+template <class T>
+llvm::Constant* DefineArray(llvm::Module& module, const std::vector<T>& elements) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  const llvm::StringRef bytes(reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(T));
+  return DefineConstant(module, llvm::ConstantDataArray::getString(module.getContext(), bytes, /*AddNull=*/false));
 }
 
 llvm::GlobalVariable* DefineLastInstance(llvm::Module& module) {

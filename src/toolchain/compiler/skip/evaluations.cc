@@ -2,23 +2,13 @@
 
 #include <llvm/Transforms/Utils/EscapeEnumerator.h>
 
+#include "abi/skipping.h"
 #include "toolchain/compiler/pass/runtime_calls.h"
-#include "toolchain/compiler/skip/activity.h"
-#include "toolchain/compiler/skip/constants.h"
 
 namespace tine::skip {
 
-void ReportEvaluations(llvm::Function& eval_step, Modules& modules, std::uint64_t audit_period, bool samples) {
-  llvm::Module& module = *eval_step.getParent();
-  llvm::IRBuilder<> builder(module.getContext());
-  const Member* table = modules.TablePointerOf(eval_step);
-  const std::vector<abi::activity::Signal> signals =
-      samples && table != nullptr ? SignalsToSample(*Modules::TargetOf(*table), modules) : std::vector<abi::activity::Signal>();
-  llvm::Constant* model = DefineConstant(
-      module, llvm::ConstantStruct::getAnon({builder.getInt64(audit_period),
-                                             builder.getInt64(table == nullptr ? 0 : table->offset_bytes),
-                                             DefineArray(module, signals), builder.getInt64(signals.size())}));
-  CallRuntime(StartOf(eval_step), abi::skip::kBeginSymbol, {model, eval_step.getArg(0)});
+void ReportEvaluations(llvm::Function& eval_step, std::uint64_t audit_period) {
+  CallRuntime(StartOf(eval_step), abi::skip::kBeginSymbol, {llvm::IRBuilder<>(eval_step.getContext()).getInt64(audit_period)});
   // ReportSimulatedTime has made an exception one of these.
   llvm::EscapeEnumerator ways_out(eval_step);
   while (const llvm::IRBuilder<>* last = ways_out.Next()) CallRuntime(*last->GetInsertPoint(), abi::skip::kEndSymbol, {});

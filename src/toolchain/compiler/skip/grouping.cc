@@ -8,11 +8,10 @@ namespace tine::skip {
 namespace {
 
 // What a chunk costs, in instructions: to pass over, to wake and compare, and when its flag is mispredicted.
-double Knob(const char* n, double d) { return getenv(n) ? atof(getenv(n)) : d; }
-const double kPassCost = Knob("GP", 0.3);
-const double kRunCost = Knob("GR", 120);
-const double kSurpriseCost = Knob("GS", 60);
-const double kMostWeight = Knob("GM", 2000);
+constexpr double kPassCost = 3;
+constexpr double kRunCost = 120;
+constexpr double kSurpriseCost = 60;
+constexpr double kMostWeight = 2000;
 
 // Each round merges only pairs that waste at most this much, so that the best merges come first.
 constexpr double kWasteByRound[] = {0, 0, 0, 0,  0.2, 0.2, 0.6, 0.6, 1.2, 2,  2,   4,

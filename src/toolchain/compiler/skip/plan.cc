@@ -74,7 +74,10 @@ class Activities {
       const Cell& cell = cells[id];
       if (cell.is_memory) {
         is_known_[id] = true;
-      } else if (const auto known = profile.Of(cells.scopes()[cell.scope], cell)) {
+      } else if (id > 0 && cell.name.data() == cells[id - 1].name.data() && cell.scope == cells[id - 1].scope) {
+        of_cell_[id] = of_cell_[id - 1];
+        is_known_[id] = is_known_[id - 1];
+      } else if (const auto known = profile.Of(cells.scopes()[cell.scope], cell.name)) {
         of_cell_[id] = *known;
         is_known_[id] = true;
       }

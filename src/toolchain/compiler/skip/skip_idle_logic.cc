@@ -77,10 +77,10 @@ void SkipIdleLogic(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
   for (llvm::Function& function : module) {
     if (options.is_on && !function.isDeclaration() && IsModelsEvalStep(function) &&
         !IsTooSmall(modules.TablePointerOf(function), modules, options))
-      ReportEvaluations(function, modules, options.audit_period, !options.profile_folder.empty());
+      ReportEvaluations(function, options.audit_period);
   }
   Helpers helpers(analyses);
-  ActivityProfile profile(options.profile_folder, modules);
+  ActivityProfile profile;
   KnownAccesses known;
   for (llvm::Function* function : llvm::to_vector(llvm::make_pointer_range(module))) {
     if (!HasLogic(*function) || function->hasOptNone() || function->isPresplitCoroutine()) continue;

@@ -14,7 +14,6 @@ struct SkipOptions {
   bool is_asked_for;  // If not, a small model gets the ordinary build.
   llvm::StringRef obstacle;  // Why it is off, unless the user turned it off.
   std::uint64_t audit_period;  // 0 unless the user has chosen one.
-  llvm::StringRef profile_folder;  // If there is one, the model is sampled too.
 };
 
 // Before optimisation. Every file needs this, even if skipping is off, to say which signals it writes.

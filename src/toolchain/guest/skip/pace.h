@@ -8,7 +8,7 @@ namespace tine::guest::skip {
 
 struct Pace {
   static constexpr std::uint64_t kTrial = 1024;
-  // Wiring costs about as much as this many, so a very short test is better off without.
+  // A very short test is better off without the cost of wiring.
   static constexpr std::uint64_t kBeforeFirstTrial = 1024;
   // A program that forks or joins all the time then loses little by waking everything.
   static constexpr std::uint64_t kAfterDisturbance = 64;

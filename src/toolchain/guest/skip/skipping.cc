@@ -1,7 +1,6 @@
 #include "toolchain/guest/skip/skipping.h"
 
 #include "toolchain/guest/skip/pace.h"
-#include "toolchain/guest/skip/sampler.h"
 #include "toolchain/guest/skip/sleepers.h"
 #include "toolchain/guest/skip/turn.h"
 #include "toolchain/guest/ticks.h"
@@ -103,10 +102,9 @@ bool EndTrial(bool insists) {
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
 
-void __tine_skip_begin(const abi::skip::Model& model, abi::Address object) {
-  if (model.signal_count != 0) Sample(model, *reinterpret_cast<abi::Address*>(object + model.table_offset_bytes));
+void __tine_skip_begin(std::uint64_t asked_audit_period) {
   if (depth++ != 0) return;
-  if (++evaluations >= next_duty || (__tine_skip_is_on && !turns.are_trusted())) [[unlikely]] DoDuty(model.audit_period);
+  if (++evaluations >= next_duty || (__tine_skip_is_on && !turns.are_trusted())) [[unlikely]] DoDuty(asked_audit_period);
 }
 
 void __tine_skip_end() {
@@ -128,7 +126,6 @@ void __tine_skip_run(const Function& function, std::uint64_t segment, abi::Addre
 void __tine_skip_wake_all() { WakeAllLogic(); }
 
 void __tine_skip_forget(abi::Address begin, std::uint64_t size_bytes) {
-  DropOpenSamples();
   if (!logic.made()) return;
   const UncountedWork uncounted;
   std::erase_if(logic->instances, [&](const auto& entry) {

@@ -1,19 +1,19 @@
 #include "toolchain/guest/skip/sleepers.h"
 
 #include <algorithm>
-#include <cstdio>
-#include <cstdlib>
+#include <utility>
 
 namespace tine::guest::skip {
 namespace {
 
-std::uint64_t Knob(const char* name, std::uint64_t usual) { const char* t = getenv(name); return t ? atoi(t) : usual; }
-// In the units of a chunk's weight. See journal/skipping.md.
-#define kRunCost Knob("RUN", 30)
-#define kComparingCost Knob("CMP", 15)
-#define kWindowCost Knob("WIN", 8)
-#define kSurpriseCost Knob("SUR", 20)
-#define kMostPercent Knob("PCT", 90)
+// In the units of a chunk's weight. They are below what was timed, since a chunk that was busy in a trial may be idle
+// soon after. See journal/skipping.md.
+constexpr std::uint64_t kRunCost = 30;
+constexpr std::uint64_t kComparingCost = 15;
+constexpr std::uint64_t kWindowCost = 8;
+constexpr std::uint64_t kSurpriseCost = 20;
+// Of the cost of running everything. A design that was estimated at this much ran as fast either way.
+constexpr std::uint64_t kMostPercent = 85;
 constexpr int kRounds = 6;
 
 class Estimate {
@@ -37,17 +37,17 @@ class Estimate {
       if (node.segment == nullptr) continue;
       const std::uint64_t runs = RunsOf(flag);
       const auto windows = std::ranges::count_if(node.outputs, [&](auto& line) { return SleepersOn(line) != 0; });
-      for (const Wiring::Line& line : node.outputs) share(line, runs * (win_ + (cmp_ / std::max(windows, 1L))));
-      for (const std::uint32_t line : node.exposed_written) share(wiring_.exposed[line], runs * win_);
+      for (const Wiring::Line& line : node.outputs) share(line, runs * (kWindowCost + (kComparingCost / std::max(windows, 1L))));
+      for (const std::uint32_t line : node.exposed_written) share(wiring_.exposed[line], runs * kWindowCost);
       for (const std::uint32_t line : node.exposed_used) {
         if (sleepers_[flag] != 0 && std::exchange(last_watcher[line], node.segment) != node.segment)
-          share(wiring_.exposed[line], node.segment->polls * win_);
+          share(wiring_.exposed[line], node.segment->polls * kWindowCost);
       }
-      total += (runs * (WeightOf(flag) + run_)) + SurprisesOf(flag);
+      total += (runs * (WeightOf(flag) + kRunCost)) + SurprisesOf(flag);
     }
     for (std::size_t flag = 0; flag < sleepers_.size(); ++flag) {
       if (sleepers_[flag] == 0) continue;
-      const std::uint64_t saving = (wiring_.nodes[flag].segment->turns - RunsOf(flag)) * (WeightOf(flag) + run_);
+      const std::uint64_t saving = (wiring_.nodes[flag].segment->turns - RunsOf(flag)) * (WeightOf(flag) + kRunCost);
       if (saving < shares[flag] + SurprisesOf(flag)) sleepers_[flag] = 0;
     }
     return total;
@@ -62,21 +62,6 @@ class Estimate {
   }
 
   Sleepers& sleepers() { return sleepers_; }
-  void Print(std::uint64_t cost) {
-    double n = 0, runs = 0, work = 0, busy = 0, win = 0, rd = 0, polls = 0, turns = 0, calls = 0, trial = 0;
-    for (std::size_t flag = 0; flag < sleepers_.size(); ++flag) {
-      const Wiring::Node& node = wiring_.nodes[flag];
-      if (!node.segment) continue;
-      n += node.segment->turns; runs += RunsOf(flag); work += RunsOf(flag) * WeightOf(flag);
-      trial += node.segment->chunks[flag - node.segment->first_flag].runs * WeightOf(flag);
-      if (node.segment->chunks[flag - node.segment->first_flag].is_call) calls += node.segment->turns;
-      if (!sleepers_[flag]) busy += RunsOf(flag) * WeightOf(flag);
-      for (auto& line : node.outputs) if (SleepersOn(line)) win += RunsOf(flag), rd += 0;
-    }
-    for (auto* s : wiring_.segments) polls += s->polls * s->watches.size(), turns += s->turns;
-    double all = CostOfRunningAll();
-    fprintf(stderr, "per 2 steps: all %.0f cost %.2f trial %.2f work %.2f busy %.2f reached %.0f runs %.0f windows %.0f polls %.0f segments %.0f calls %.0f; edges %zu\n", all / 512, cost / all, trial / all, work / all, busy / all, n / 512, runs / 512, win / 512, polls / 512, turns / 512, calls / 512, wiring_.edges.size());
-  }
 
  private:
   std::uint64_t SleepersOn(const Wiring::Line& line) const {
@@ -95,12 +80,11 @@ class Estimate {
 
   // The processor expects it to do what it mostly does.
   std::uint64_t SurprisesOf(std::size_t flag) const {
-    return sur_ * std::min(RunsOf(flag), wiring_.nodes[flag].segment->turns - RunsOf(flag));
+    return kSurpriseCost * std::min(RunsOf(flag), wiring_.nodes[flag].segment->turns - RunsOf(flag));
   }
 
   const Wiring& wiring_;
   Sleepers sleepers_;
-  std::uint64_t run_ = kRunCost, cmp_ = kComparingCost, win_ = kWindowCost, sur_ = kSurpriseCost;
 };
 
 }  // namespace
@@ -118,7 +102,6 @@ Choice ChooseSleepers(const Wiring& wiring) {
   Estimate estimate(wiring);
   std::uint64_t cost = 0;
   for (int round = 0; round < kRounds; ++round) cost = estimate.DropCostlySleepers();
-  if (Knob("SAY", 0)) estimate.Print(cost);
   return {std::move(estimate.sleepers()), 100 * cost < kMostPercent * estimate.CostOfRunningAll()};
 }
 

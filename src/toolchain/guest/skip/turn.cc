@@ -7,6 +7,7 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/ticks.h"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 constinit std::uint64_t __tine_skip_epoch = 1;
@@ -55,7 +56,8 @@ namespace {
   const std::size_t number = &chunk - segment.chunks.data();
   const Details& details = segment.details[number];
   if (chunk.is_call) events = abi::skip::kCalledOut;
-  if ((events & details.waking_events) != 0) Wake({{{~0ULL, segment.first_flag + number}}}, ~0ULL);
+  const Reader itself = {~0ULL, segment.first_flag + number};
+  if ((events & details.waking_events) != 0) Wake({&itself, 1}, ~0ULL);
   if ((events & abi::skip::kChangedArray) != 0) Wake(details.array_readers, ~0ULL);
   Poll(details.written_watches);
   if ((events & abi::skip::kCalledOut) == 0) return;
@@ -83,6 +85,7 @@ namespace {
 }
 
 PrivateString WrittenBytes(const Details& details) {
+  const UncountedWork uncounted;
   PrivateString bytes;
   for (const abi::skip::Use& use : details.uses()) {
     if ((use.ways & abi::skip::Use::kWrites) == 0) continue;
@@ -97,6 +100,7 @@ bool AuditAsleep(const Chunk& chunk, const Details& details, void* passing) {
   turns.running = &chunk;
   const std::uint32_t events = chunk.code(chunk.module, chunk.locals, passing);
   if (!turns.are_trusted()) return false;
+  const UncountedWork uncounted;
   if ((events & details.waking_events) == 0 && WrittenBytes(details) == before) return true;
   const PrivateString place = details.instance->function.name + (", chunk " + NumberText(details.part));
   CallNode(Call::kExit, abi::Exit{.failed = abi::skip::kWrongSkip, .reason = ArrayOf(place)});
