@@ -328,7 +328,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       StartTimeout();
       return 0;
     case kTimedOut:
-      TimeOut(TRY(guest_.Read<std::uint64_t>(arguments)));
+      return TimeOut(arguments);
 
     case kWarn:
       TRY(Warn(TRY(guest_.Read<abi::Warn>(arguments))));

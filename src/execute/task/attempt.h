@@ -108,7 +108,7 @@ class Attempt {
   Result<> WatchTimeout();
   std::chrono::nanoseconds TimeTowardsTimeout() const;
   bool HasOverrunUnlogged() const;
-  [[noreturn]] void TimeOut(std::uint64_t tick);
+  Result<std::uint64_t> TimeOut(Address arguments);  // It returns only an error.
   std::chrono::nanoseconds ReadCpuClock() const;
   std::chrono::nanoseconds CpuTime() const;
   Result<> PrepareTestForCheckpoint();
