@@ -7,7 +7,14 @@
 
 using namespace tine::abi::skip;
 
-enum Bug { kSettingUpWakesNothing, kCallIsPure, kArrayIsUnchanged, kMemoryIsUnused, kReadsAreMissing, kNothingIsExposed };
+enum Bug {
+  kSettingUpWakesNothing,
+  kCallIsPure,
+  kArrayIsUnchanged,
+  kMemoryIsUnused,
+  kReadsAreMissing,
+  kNothingIsExposed
+};
 constexpr std::uint32_t kDropped = BUG == kCallIsPure         ? kReachedOutside
                                    : BUG == kArrayIsUnchanged ? kChangedArray
                                    : BUG == kMemoryIsUnused   ? kUsedMemory

@@ -23,7 +23,8 @@ Usage: tine c++ [CLANG++ ARGUMENTS]      (or CXX=tine-c++; for C, CC=tine-cc)
 
   -fno-tine-marks   Judge this code's writes by net change only. Smaller, and faster where writes are kept.
   -ftine-marks      Record every store that may conflict, even of the value already there. The default.
-  -ftine-skip       Skip the logic of a Verilated model whose inputs have not changed. -fno-tine-skip undoes it.
+  -fno-tine-skip    Do not let a large Verilated model skip the logic whose inputs have not changed.
+  -ftine-skip       Let a small one do so too.
   -ftine-skip-audit=N   In one evaluation of N, run that logic too, and abort the job if it was not idle. 2039.
   -fprofile-use=DIR Optimise by a training run: DIR is the --out of a build with -fprofile-generate.
   -Wl,--tine-trust=FILE   Let Tine patch this prebuilt archive or object, as it does the system's. For a refused link.

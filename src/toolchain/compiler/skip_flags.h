@@ -17,10 +17,8 @@ class SkipFlags {
   Arguments ForClang(const Arguments& others) const;
 
  private:
-  // Large designs with idle units took 0.69 to 0.86 of their time with it. It is off because small or busy ones took
-  // 1.11 to 1.28. Turn it on where a timing shows a gain. See journal/skipping.md.
-  bool is_on_ = false;
-  bool is_asked_for_ = false;
+  bool is_on_ = true;
+  bool is_asked_for_ = false;  // If not, a small model gets the ordinary build.
   std::optional<unsigned> audit_period_;
 };
 

@@ -16,7 +16,8 @@ llvm::Function* CopyFunction(llvm::Function& original, const llvm::Twine& suffix
   llvm::ValueToValueMapTy copies;
   for (const auto [own, copied] : llvm::zip(original.args(), copy->args())) copies[&own] = &copied;
   llvm::SmallVector<llvm::BasicBlock*> blocks;
-  for (llvm::BasicBlock& block : original) copies[&block] = blocks.emplace_back(llvm::CloneBasicBlock(&block, copies, "", copy));
+  for (llvm::BasicBlock& block : original)
+    copies[&block] = blocks.emplace_back(llvm::CloneBasicBlock(&block, copies, "", copy));
   llvm::remapInstructionsInBlocks(blocks, copies);
   return copy;
 }

@@ -82,7 +82,8 @@ class TwoBodies {
     copy->addFnAttr(llvm::Attribute::Cold);
     builder_.SetInsertPoint(NewBlock());
     builder_.SetCurrentDebugLocation(llvm::DILocation::get(function_.getContext(), 0, 0, function_.getSubprogram()));
-    llvm::CallInst* call = builder_.CreateCall(copy, llvm::to_vector_of<Value*>(llvm::make_pointer_range(function_.args())));
+    llvm::CallInst* call =
+        builder_.CreateCall(copy, llvm::to_vector_of<Value*>(llvm::make_pointer_range(function_.args())));
     call->setTailCall();
     return builder_.CreateRet(call)->getParent();
   }

@@ -74,7 +74,10 @@ struct SkipPass : llvm::PassInfoMixin<SkipPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     SkipIdleLogic(module, analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager(),
-                  {.is_on = with_skipping, .is_asked_for = skip_any_size, .obstacle = skip_obstacle, .audit_period = audit_period});
+                  {.is_on = with_skipping,
+                   .is_asked_for = skip_any_size,
+                   .obstacle = skip_obstacle,
+                   .audit_period = audit_period});
     return llvm::PreservedAnalyses::none();
   }
 };

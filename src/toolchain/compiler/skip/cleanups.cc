@@ -52,7 +52,8 @@ std::vector<Value*> CopyCleanup(BasicBlock& pad, const BlockSet& unwinding) {
   }
   llvm::Function& whole = *pad.getParent();
   llvm::IRBuilder<> builder(whole.getContext());
-  auto* type = llvm::FunctionType::get(builder.getVoidTy(), llvm::map_to_vector(inputs, std::mem_fn(&Value::getType)), false);
+  auto* type =
+      llvm::FunctionType::get(builder.getVoidTy(), llvm::map_to_vector(inputs, std::mem_fn(&Value::getType)), false);
   auto* cleanup = llvm::Function::Create(type, llvm::GlobalValue::InternalLinkage, "tine.cleanup", whole.getParent());
   cleanup->addFnAttrs(llvm::AttrBuilder(whole.getContext(), whole.getAttributes().getFnAttrs()));
   builder.SetInsertPoint(BasicBlock::Create(whole.getContext(), "", cleanup));

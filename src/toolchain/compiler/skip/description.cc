@@ -103,8 +103,9 @@ void Describe(llvm::Function& function, const std::vector<Segment>& segments, ll
   for (const Segment& segment : segments) {
     for (const Chunk& chunk : segment.chunks) {
       AddUses(chunk, cells, kept, uses);
-      parts.push_back(llvm::ConstantStruct::getAnon({chunks.front(), number(0), number(uses.size()), number(WeightOf(chunk)),
-                                                     llvm::Constant::getNullValue(builder.getPtrTy()), number(0), number(0)}));
+      parts.push_back(
+          llvm::ConstantStruct::getAnon({chunks.front(), number(0), number(uses.size()), number(WeightOf(chunk)),
+                                         llvm::Constant::getNullValue(builder.getPtrTy()), number(0), number(0)}));
       chunks = chunks.drop_front();
     }
     for (const Call& call : segment.calls) {
@@ -115,11 +116,12 @@ void Describe(llvm::Function& function, const std::vector<Segment>& segments, ll
     (segment.follows_last ? segment_ends.back() : segment_ends.emplace_back()) = parts.size();
   }
   llvm::GlobalVariable* description = DescriptionOf(function);
-  description->setInitializer(llvm::ConstantStruct::getAnon(
-      {builder.CreateGlobalString(function.getSubprogram()->getName()), DefineLastInstance(module),
-       DefineArray(module, scopes), DefineArray(module, uses),
-       DefineConstant(module, llvm::ConstantStruct::getAnon(module.getContext(), parts)), DefineArray(module, segment_ends),
-       number(segment_ends.size()), number(kept.size_bytes), number(is_flat ? 1 : 0)}));
+  description->setInitializer(
+      llvm::ConstantStruct::getAnon({builder.CreateGlobalString(function.getSubprogram()->getName()),
+                                     DefineLastInstance(module), DefineArray(module, scopes), DefineArray(module, uses),
+                                     DefineConstant(module, llvm::ConstantStruct::getAnon(module.getContext(), parts)),
+                                     DefineArray(module, segment_ends), number(segment_ends.size()),
+                                     number(kept.size_bytes), number(is_flat ? 1 : 0)}));
   description->setLinkage(function.hasLocalLinkage() ? function.getLinkage() : llvm::GlobalValue::WeakAnyLinkage);
   description->setDSOLocal(true);
 }

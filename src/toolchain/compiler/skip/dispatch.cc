@@ -82,18 +82,21 @@ void FillGaps(llvm::Function& cut, const std::vector<Segment>& segments, Value* 
 // if (is_on) return cut(...);
 void Divert(llvm::Function& ordinary, llvm::Function& cut) {
   // A breakpoint on the function is set at this test, and its parameter must be known there.
-  Instruction& start = *std::find_if(StartOf(ordinary).getIterator(), ordinary.getEntryBlock().end(), [](Instruction& one) {
-    return !llvm::isa<llvm::StoreInst>(one) || !llvm::isa<llvm::Argument>(one.getOperand(0));
-  });
-  for (Instruction& later : llvm::make_early_inc_range(llvm::make_range(start.getIterator(), start.getParent()->end()))) {
+  Instruction& start =
+      *std::find_if(StartOf(ordinary).getIterator(), ordinary.getEntryBlock().end(), [](Instruction& one) {
+        return !llvm::isa<llvm::StoreInst>(one) || !llvm::isa<llvm::Argument>(one.getOperand(0));
+      });
+  for (Instruction& later :
+       llvm::make_early_inc_range(llvm::make_range(start.getIterator(), start.getParent()->end()))) {
     if (llvm::isa<AllocaInst>(later)) later.moveBefore(&ordinary.getEntryBlock().front());
   }
   llvm::IRBuilder<> builder(&start);
   builder.SetCurrentDebugLocation(FirstLineOf(ordinary));
-  auto* is_on = cast<llvm::GlobalValue>(ordinary.getParent()->getOrInsertGlobal(abi::skip::kIsOnSymbol, builder.getInt8Ty()));
+  auto* is_on =
+      cast<llvm::GlobalValue>(ordinary.getParent()->getOrInsertGlobal(abi::skip::kIsOnSymbol, builder.getInt8Ty()));
   is_on->setDSOLocal(true);
-  Instruction* end = llvm::SplitBlockAndInsertIfThen(builder.CreateIsNotNull(builder.CreateLoad(builder.getInt8Ty(), is_on)),
-                                                     &start, /*Unreachable=*/true);
+  Instruction* end = llvm::SplitBlockAndInsertIfThen(
+      builder.CreateIsNotNull(builder.CreateLoad(builder.getInt8Ty(), is_on)), &start, /*Unreachable=*/true);
   builder.SetInsertPoint(end);
   builder.SetCurrentDebugLocation(FirstLineOf(ordinary));
   Value* result = builder.CreateCall(&cut, llvm::to_vector_of<Value*>(llvm::make_pointer_range(ordinary.args())));
@@ -134,7 +137,8 @@ void Dispatch(llvm::Function& ordinary, llvm::Function& cut, const std::vector<S
     auto* local = llvm::dyn_cast<AllocaInst>(&instruction);
     if (local == nullptr) continue;
     if (shared.passing.offsets.contains(local))
-      local->replaceAllUsesWith(builder.CreateConstInBoundsGEP1_64(builder.getInt8Ty(), passing, shared.passing.offsets.at(local)));
+      local->replaceAllUsesWith(
+          builder.CreateConstInBoundsGEP1_64(builder.getInt8Ty(), passing, shared.passing.offsets.at(local)));
     if (local->use_empty()) local->eraseFromParent();
   }
   GiveOwnLines(cut, *ordinary.getSubprogram());

@@ -8,10 +8,12 @@
 namespace tine::skip {
 
 void ReportEvaluations(llvm::Function& eval_step, std::uint64_t audit_period) {
-  CallRuntime(StartOf(eval_step), abi::skip::kBeginSymbol, {llvm::IRBuilder<>(eval_step.getContext()).getInt64(audit_period)});
+  CallRuntime(StartOf(eval_step), abi::skip::kBeginSymbol,
+              {llvm::IRBuilder<>(eval_step.getContext()).getInt64(audit_period)});
   // ReportSimulatedTime has made an exception one of these.
   llvm::EscapeEnumerator ways_out(eval_step);
-  while (const llvm::IRBuilder<>* last = ways_out.Next()) CallRuntime(*last->GetInsertPoint(), abi::skip::kEndSymbol, {});
+  while (const llvm::IRBuilder<>* last = ways_out.Next())
+    CallRuntime(*last->GetInsertPoint(), abi::skip::kEndSymbol, {});
 }
 
 void ReportDestruction(llvm::Function& function) {

@@ -11,8 +11,8 @@
 namespace tine::skip {
 
 struct KnownAccesses {
-  llvm::DenseSet<const llvm::Instruction*> writers;  // Those in chunks, which report their changes.
-  llvm::DenseSet<const llvm::Use*> read_arguments;   // Of pure helpers.
+  llvm::DenseSet<const llvm::Instruction*> writers;          // Those in chunks, which report their changes.
+  llvm::DenseSet<const llvm::Use*> read_arguments;           // Of pure helpers.
   llvm::DenseSet<const llvm::Function*> ordinary_functions;  // Each runs only while nothing sleeps.
 };
 

@@ -113,7 +113,8 @@ class Outliner {
       }
       builder.CreateStore(builder.CreateOr(builder.CreateLoad(builder.getInt32Ty(), events_), bit), events_);
     };
-    const std::uint32_t reach = abi::skip::kReachedOutside | (effects.reach == Reach::kAnything ? abi::skip::kCalledOut : 0);
+    const std::uint32_t reach =
+        abi::skip::kReachedOutside | (effects.reach == Reach::kAnything ? abi::skip::kCalledOut : 0);
     for (Instruction* one : effects.reaching) report(one, reach);
     for (Instruction* one : effects.memory_uses) report(one, abi::skip::kUsedMemory);
     // A variable of the chunk's own has no earlier value.

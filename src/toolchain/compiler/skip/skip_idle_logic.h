@@ -11,8 +11,8 @@ namespace tine {
 
 struct SkipOptions {
   bool is_on;
-  bool is_asked_for;  // If not, a small model gets the ordinary build.
-  llvm::StringRef obstacle;  // Why it is off, unless the user turned it off.
+  bool is_asked_for;           // If not, a small model gets the ordinary build.
+  llvm::StringRef obstacle;    // Why it is off, unless the user turned it off.
   std::uint64_t audit_period;  // 0 unless the user has chosen one.
 };
 

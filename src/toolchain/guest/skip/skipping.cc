@@ -77,7 +77,7 @@ bool EndTrial(bool insists) {
   const bool insists = asked_audit_period != 0;
   const bool was_on = std::exchange(__tine_skip_is_on, false);
   if (was_on && !turns.are_trusted() && !insists) {
-    next_duty = evaluations + Pace::kAfterDisturbance;
+    next_duty = evaluations + Pace::AfterDisturbance(evaluations, logic->is_wired);
     return;
   }
   if (evaluations < next_plan && !logic.made() && !insists) {
@@ -104,12 +104,14 @@ extern "C" {
 
 void __tine_skip_begin(std::uint64_t asked_audit_period) {
   if (depth++ != 0) return;
-  if (++evaluations >= next_duty || (__tine_skip_is_on && !turns.are_trusted())) [[unlikely]] DoDuty(asked_audit_period);
+  if (++evaluations >= next_duty || (__tine_skip_is_on && !turns.are_trusted())) [[unlikely]]
+    DoDuty(asked_audit_period);
 }
 
 void __tine_skip_end() {
   // What a chunk wrote before it threw is not known.
-  if (turns.running != nullptr) [[unlikely]] WakeAllLogic();
+  if (turns.running != nullptr) [[unlikely]]
+    WakeAllLogic();
   if (--depth == 0) turns.running = nullptr;
 }
 
@@ -118,7 +120,8 @@ void __tine_skip_run(const Function& function, std::uint64_t segment, abi::Addre
   Instance& instance = last != nullptr && last->module == module ? *last : FindOrMake(function, module);
   // Nor is what it wrote before it called this.
   const Chunk* caller = turns.running;
-  if (depth == 0 || (caller != nullptr && !caller->is_call)) [[unlikely]] WakeAllLogic();
+  if (depth == 0 || (caller != nullptr && !caller->is_call)) [[unlikely]]
+    WakeAllLogic();
   TakeTurn(instance.segments[segment], passing);
   turns.running = caller;
 }

@@ -37,7 +37,8 @@ class Estimate {
       if (node.segment == nullptr) continue;
       const std::uint64_t runs = RunsOf(flag);
       const auto windows = std::ranges::count_if(node.outputs, [&](auto& line) { return SleepersOn(line) != 0; });
-      for (const Wiring::Line& line : node.outputs) share(line, runs * (kWindowCost + (kComparingCost / std::max(windows, 1L))));
+      for (const Wiring::Line& line : node.outputs)
+        share(line, runs * (kWindowCost + (kComparingCost / std::max(windows, 1L))));
       for (const std::uint32_t line : node.exposed_written) share(wiring_.exposed[line], runs * kWindowCost);
       for (const std::uint32_t line : node.exposed_used) {
         if (sleepers_[flag] != 0 && std::exchange(last_watcher[line], node.segment) != node.segment)

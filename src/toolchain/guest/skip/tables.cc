@@ -39,8 +39,8 @@ void Tables::FillWatches(const Wiring& wiring, const Sleepers& sleepers) {
     for (const Wiring::Edge& edge : wiring.EdgesOf(line)) {
       if (sleepers[edge.chunk] != 0) AddReader(first, edge.chunk, edge.mask);
     }
-    watches_.push_back({{line.address, WantedIn(wiring.EdgesOf(line), sleepers), 0, line.copy},
-                        std::span(readers_).subspan(first)});
+    watches_.push_back(
+        {{line.address, WantedIn(wiring.EdgesOf(line), sleepers), 0, line.copy}, std::span(readers_).subspan(first)});
   }
 }
 
@@ -64,7 +64,8 @@ void Tables::FillOutputs(const Wiring& wiring, const Sleepers& sleepers, const W
     if (shift + std::popcount(mask) > 64) shift = 0;  // Bytes that share a bit wake each other's readers.
     windows_.push_back({line.address, mask, shift, line.copy});
     for (const Wiring::Edge& edge : wiring.EdgesOf(line)) {
-      if (edge.wakes && sleepers[edge.chunk] != 0) AddReader(first_reader, edge.chunk, _pext_u64(edge.mask, mask) << shift);
+      if (edge.wakes && sleepers[edge.chunk] != 0)
+        AddReader(first_reader, edge.chunk, _pext_u64(edge.mask, mask) << shift);
     }
     shift += std::popcount(mask);
   }
@@ -111,7 +112,8 @@ void Tables::Fill(const Wiring& wiring, const Sleepers& sleepers) {
       }
       details.array_readers = std::span(readers_).subspan(first);
       details.written_watches = ListWatches(node.exposed_written);
-      details.waking_events = abi::skip::kReachedOutside | abi::skip::kChangedArray | (node.uses_exposed_memory ? abi::skip::kUsedMemory : 0);
+      details.waking_events = abi::skip::kReachedOutside | abi::skip::kChangedArray |
+                              (node.uses_exposed_memory ? abi::skip::kUsedMemory : 0);
       chunk.flags_after_run = may_sleep ? ~(1ULL << (i % kFlagsPerWord)) : ~0ULL;
       chunk.runs = 0;
       chunk.heeded_events = (may_sleep ? details.waking_events : 0) |

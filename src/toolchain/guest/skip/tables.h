@@ -19,7 +19,9 @@ class Tables {
   void WakeAll(const Wiring& wiring);
 
   std::uint64_t* flags() { return flags_.data(); }
-  abi::Address copies() const { return (reinterpret_cast<abi::Address>(copies_.data()) + kLineBytes - 1) & -kLineBytes; }
+  abi::Address copies() const {
+    return (reinterpret_cast<abi::Address>(copies_.data()) + kLineBytes - 1) & -kLineBytes;
+  }
 
  private:
   void FillWatches(const Wiring& wiring, const Sleepers& sleepers);

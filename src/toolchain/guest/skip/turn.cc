@@ -31,7 +31,8 @@ namespace {
   std::uint64_t* const flags = turns.flags;
 #pragma clang loop unroll(disable)
   for (const Reader reader : readers) {
-    flags[reader.flag / kFlagsPerWord] |= std::uint64_t{(reader.changes & changes) != 0} << (reader.flag % kFlagsPerWord);
+    flags[reader.flag / kFlagsPerWord] |= std::uint64_t{(reader.changes & changes) != 0}
+                                          << (reader.flag % kFlagsPerWord);
   }
 }
 
@@ -71,9 +72,11 @@ namespace {
   ++chunk.runs;
   turns.running = &chunk;
   const std::uint32_t events = chunk.code(chunk.module, chunk.locals, passing);
-  if (!turns.are_trusted()) [[unlikely]] return false;
+  if (!turns.are_trusted()) [[unlikely]]
+    return false;
   TellReaders(chunk);
-  if (((events & chunk.heeded_events) | chunk.needs_care) != 0) [[unlikely]] HeedEvents(segment, chunk, events);
+  if (((events & chunk.heeded_events) | chunk.needs_care) != 0) [[unlikely]]
+    HeedEvents(segment, chunk, events);
   return true;
 }
 
