@@ -11,9 +11,10 @@ namespace {
 constexpr std::uint64_t kRunCost = 30;
 constexpr std::uint64_t kComparingCost = 15;
 constexpr std::uint64_t kWindowCost = 8;
+constexpr std::uint64_t kWatchCost = 40;
 constexpr std::uint64_t kSurpriseCost = 20;
-// Of the cost of running everything. A design that was estimated at this much ran as fast either way.
-constexpr std::uint64_t kMostPercent = 85;
+// Of the cost of running everything. Estimates have been about 20 points below the times.
+constexpr std::uint64_t kMostPercent = 80;
 constexpr int kRounds = 6;
 
 class Estimate {
@@ -39,10 +40,10 @@ class Estimate {
       const auto windows = std::ranges::count_if(node.outputs, [&](auto& line) { return SleepersOn(line) != 0; });
       for (const Wiring::Line& line : node.outputs)
         share(line, runs * (kWindowCost + (kComparingCost / std::max(windows, 1L))));
-      for (const std::uint32_t line : node.exposed_written) share(wiring_.exposed[line], runs * kWindowCost);
+      for (const std::uint32_t line : node.exposed_written) share(wiring_.exposed[line], runs * kWatchCost);
       for (const std::uint32_t line : node.exposed_used) {
         if (sleepers_[flag] != 0 && std::exchange(last_watcher[line], node.segment) != node.segment)
-          share(wiring_.exposed[line], node.segment->polls * kWindowCost);
+          share(wiring_.exposed[line], node.segment->polls * kWatchCost);
       }
       total += (runs * (WeightOf(flag) + kRunCost)) + SurprisesOf(flag);
     }
