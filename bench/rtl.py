@@ -4,7 +4,7 @@ Each bench is built from one output of Verilator by each compiler. It then runs 
 list, all at once on one processor, so that the same noise meets them all. That charges Tine for its timers several times
 over, so on a quiet machine use --in-turn. A run's cost is the processor time of all its processes, start-up included.
 
-With --skipping, it is also built to skip idle logic, and times are given over those of Verilator's default build: g++ -Os.
+With --skipping, it is also built not to skip idle logic, and times are given over those of Verilator's default build: g++ -Os.
 """
 
 import argparse
@@ -168,7 +168,7 @@ def main() -> None:
     toolchains = [Toolchain("native", PLAIN), *earlier, tine_in("now", options.build)]
     if options.skipping:
         now = toolchains[-1]
-        toolchains = [DEFAULT, *earlier, now, dataclasses.replace(now, name="skipping", compiler=f"{now.compiler} -ftine-skip")]
+        toolchains = [DEFAULT, *earlier, dataclasses.replace(now, name="ordinary", compiler=f"{now.compiler} -fno-tine-skip"), now]
     medians: dict[str, list[float]] = defaultdict(list)
     print("| Bench | Native, s | Run | Times native: median (range) |\n|---|---|---|---|")
     with tempfile.TemporaryDirectory() as scratch:

@@ -954,3 +954,11 @@ None is a fault test. Each follows a change that was made on purpose; see [junit
 | Two tests in `test_reports_of_tests.py` read `new` from each case's text, and read it from a property | The schema forbids properties in a case. They demand the same values, in the same order |
 | `test_the_command_in_a_junit_report_names_the_cluster` takes the command from the last line of the failure's text, and took the whole text | The reason now comes before it |
 | `test_a_junit_report_may_be_larger_than_memory` demands both ends of each of 50 texts, and 27 to 30 MB in all. It demanded all 50 MB | The file is now under 30 MB. The workload and the bound on memory are the same, but the report alone no longer nears that bound |
+
+## The runtime calls a model's chunks
+
+None is a fault test. See [skipping.md](skipping.md).
+
+| Change | Why |
+|---|---|
+| The six planted bugs of `test_random_chips.py` are in `planted.cpp`, and lie about a function's description | They wrapped `before` and `after`, which are gone. Five are the same bugs. In place of each chunk's first reader, a third of all reads is now left out. The comparison must catch all six, and the audit three, as before |

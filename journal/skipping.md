@@ -13,14 +13,19 @@ A wrong skip is a false verdict on a chip, so the product needed a real reader, 
 **Read LLVM's IR, one file at a time.** The pass takes each function of logic as clang made it, before optimisation. A statement ends wherever no value and no edge crosses, which is checked, so
 Verilator's style decides only how fine the pieces are. A listed helper is flattened and then proved to touch only its arguments. All else *reaches outside*: it is a barrier for every signal, and keeps its chunk awake.
 
-**Wire at run time, by address.** A chunk comes with the bytes that it reads and writes, and knows nothing of who uses them. After 32 calls the runtime sorts all uses by address, and gives each
+**Wire at run time, by address.** A chunk comes with the bytes that it reads and writes, and knows nothing of who uses them. The runtime sorts all uses by address, and gives each
 chunk a list of 32-byte lines to compare and of flags to set. No file depends on another's plan, so make and ccache need no lock and no hash. Modules with many instances, and several models, need no case of their own.
 
-**Every file testifies.** Each object lists the members whose address it uses other than to read, or to write in a chunk. Chunks compare those for themselves. The pass has no notion of a port, an export or `force`.
-A file that gives no such list, or loses track of a pointer to a whole module, exposes everything. The ways that are left are not code: a join, and gdb. Both add one to an epoch, which wakes everything.
+**Every file testifies.** Each object lists the members whose address it uses other than to read, or to write in a chunk. The runtime compares those before their users may sleep. The pass has no notion of a port, an export or `force`.
+A file that gives no such list, or loses track of a pointer to a whole module, exposes everything. The ways that are left are not code: a join, and gdb. Both add one to an epoch, and nothing sleeps until a later evaluation begins.
 
-**Keep busy chunks awake.** The runtime counts runs for 1,024 calls, and for the next 32,768 it stops comparing for the sake of chunks whose sleep saved less than it cost. That is only possible because the comparing is in tables.
-If all the sleep saves less than all the comparing costs, every chunk stays awake. That took the night's SoC from 1.44 times the ordinary build to 1.27.
+**The runtime calls the chunks.** It takes the next set bit of a word of flags, so a sleeping chunk costs nothing and has no code on the path. A called function's chunks take the place of the call.
+This replaced a test, a branch and two calls into the runtime for each chunk, a copy of each line for each of its writers, and the cases for stale copies, interrupted chunks and small callees.
+
+**Keep the ordinary function beside its chunks.** A trial of 1,024 evaluations counts each chunk's runs. Each cost of comparing is then shared among the sleepers that need it, and one that does not save its share is kept awake.
+If the whole would not save a fifth, the ordinary functions run until the next trial.
+
+**On by default from 1,000 signals.** A smaller model has too few chunks to gain, and so keeps the ordinary build's time to compile, and its locals in gdb.
 
 **Ask for the assertion settings once.** Each assertion begins with a call, and so never slept. A function now keeps the answer in a variable. With that, Vortex went from about 0.8 of the ordinary build to 0.7, in runs that were not side by side.
 
@@ -48,12 +53,14 @@ It predicted the share of VeeR's work that ran as 0.575, and the run gave 0.579.
 | From the second row: siblings share some of their changes | 0.773 | 0.605 |
 | The true activity, as a profile would give it | 0.581 | 0.348 |
 
-So a profile is worth a fifth to a third more. It belongs in `ActivityProfile::OfRtlName`.
+So a profile was expected to be worth a fifth to a third more. [It was not](#a-profile).
 
 ## What went wrong
 
+- A chunk that had changed an array was first let sleep. One that stores twice to an entry reports a change each time, and the audit stopped VeeR for that. It now runs once more.
+- Exceptions left a statement's temporary strings unfreed, since clang's shared clean-up code tied statements together and was dropped. Each call now carries a copy of its own while the function is cut.
 - The first build was slower than the ordinary one on VeeR, and 1.7 times slower on E906 under Verilator 5.006. That Verilator leaves hundreds of small functions, each called for many instances, and entering them took 40% of the time.
-  A caller now tests all of a small callee's flags with one load.
+  A callee's chunks now take the place of its call.
 - `VL_DEBUG_IF` leaves empty blocks before the load of `vlSymsp`. That value then tied a whole function into one statement, with no sign but the time.
 - A variable whose address went to DPI code was first kept with the chunks' state, which no join merges. It now stays on the stack.
 - Comparing through tables was expected to cost three cycles a line. It costs about eight, because the tables do not fit in the first cache, and on C906 it takes nearly as long as the chunks.
@@ -63,56 +70,46 @@ So a profile is worth a fifth to a third more. It belongs in `ActivityProfile::O
 
 ## Where the time goes
 
-[The manual](../docs/skipping.md#what-it-gains) has the times. The target was 0.40 of Verilator's default build. The prototype had 0.40 on VeeR EL2, 0.38 on C906 and 0.11 on OpenTitan. It stays off by default, because a busy design is slower.
+[The manual](../docs/skipping.md#what-it-gains) has the times. The target was 0.40 of Verilator's default build. The figures below are from a shared Intel Xeon (model 207) without hardware counters, on Verilator 5.052.
+They are processor times over the ordinary build's, of runs of 5 to 9 s that shared one core, each taken once. VeeR EL2 and C906 run CoreMark, and were used for tuning.
 
-The host had no hardware counters. So shares are `perf`'s samples of time, and counts come from a copy of the runtime that prints them at each plan. *Work* is the compiler's estimate of instructions, which takes every loop for six turns.
-Both designs are from Verilator 5.052. VeeR runs CoreMark, and OpenTitan its AES test, with the fix below. Its counts are from cycles near 240,000, and its shares from the first 250,000.
+| Change | VeeR EL2, skipping | C906, skipping | VeeR EL2, all awake | C906, all awake | The night's SoC |
+|---|---|---|---|---|---|
+| A test and two calls for each chunk | 1.03 | | | | |
+| The runtime calls the chunks; with all awake, their function does | 0.97 | 0.86 | 1.05 | 1.15 | 1.07 |
+| A chunk's body with marks lies apart, in the cold section | 0.94 | 0.82 | 1.03 | 1.10 | 1.06 |
+| Comparing is charged less when choosing sleepers | 0.94 | 0.80 | | | |
+| The ordinary function is kept | | | 0.99 | | 1.01 |
 
-| In one cycle | VeeR EL2 | OpenTitan |
-|---|---|---|
-| Work in chunks, if none slept | 91,500 | 1,716,000 |
-| Work that runs | 55,000 (60%) | 162,000 (9.5%) |
-| Of that, in chunks kept awake as busy | 30,000 | 105,000 |
-| Of that, in chunks that reached outside | 50 | 700 |
-| Chunks reached; run | 245; 140 | 2,200; 505 |
-| Lines of 32 bytes compared after a run | 900 | 3,440 |
-| Runs after which that found a change | 40 | 110 |
-| Readers visited | 300 | 740 |
-| Calls of `before`; lines that they watch | 29; 24 | 149; 143 |
-
-| Share of the time | VeeR EL2 | OpenTitan |
-|---|---|---|
-| Chunks | 56% | 39% |
-| `after`: comparing and waking | 20% | 17% |
-| `before` and `enter` | 5% | 11% |
-| Verilator's functions: tests of triggers and flags, and calls | 4% | 24% |
-| The rest: start-up, the kernel and processes with delays | 16% | 9% |
-
-**VeeR's gap is two factors of about 1.5.** The prototype's base, clang `-O2`, took 0.51 of the default, and Tine's ordinary build took 0.53 there. It takes 0.80 here. So that factor is not in the skipping, nor in the level of optimisation.
-The host's load or the test is suspected, and that was not traced. The other is 1.17 of the ordinary build, against the prototype's 0.78. Chunks and the rest alone come to 0.84, and the runtime and its checks add 0.33.
-No large chunk is held awake by a call. 60% of the work runs, where the inputs of 32% change, and the difference is the guessed grouping.
-
-**OpenTitan's gap was one fault, and is now mostly overhead.** Nine calls of `VL_ZERO_RESET_W` [kept large loops awake](bugs/B750-wide-functions-never-sleep.md), and exposed their variables. Large scratch arrays, the first suspect, were not the cause.
-Now a tenth of the work runs, as the prototype's 0.11 suggests, but over half of the time goes into deciding so. Verilator's functions take about 10 ns for each chunk reached. The one for the clock's edge is 229 KB of code, so misses of the instruction cache are suspected, though a denser layout gained nothing.
-
-| Change | Time, over that before it |
+| Not kept | Result |
 |---|---|
-| `VL_ZERO_RESET_W` becomes a fill | OpenTitan 0.73: 62.8 s against 86.1 s for the whole test, once. Only the six files that call it were rebuilt |
-| A chunk's shared locals are known to be readable | VeeR 1.00, twice |
-| That, and [the module too](bugs/B751-newer-models-are-not-known-to-be-readable.md) | VeeR 0.96 to 0.98, three times. Its ordinary build 0.98, twice |
-| Not kept: a flag is expected to be clear, so that the path past sleeping chunks is dense | OpenTitan 1.02, three times, for 60,000 cycles. Only the file with the clock's edge was rebuilt |
+| Chunks with no marks at all, as a bound | C906 0.81, and 1.07 all awake. Moving the marked body gave most of it |
+| `-Oz` for chunks | C906 0.89 for 0.86 |
+| Prefetching a chunk's tables before it runs | VeeR 1.02 for 0.99 |
+| A pointer for each few neighbouring signals, so that offsets take one byte | 0 to 3%, and the hot files took 15% longer to compile. It is in the history, as `near_bases.cc` |
+| Letting every chunk sleep that can | VeeR 1.16, C906 0.99 |
+| Calling the chunks in turn in place of the ordinary function | It builds a quarter faster, but a busy design stayed 1.02 to 1.10. Values that pass between chunks go through memory |
 
-Each pair ran at once on one core, and gave the same text. VeeR ran 200,000 cycles. Before these, OpenTitan took 0.55 of the default build, in runs that were apart and had no debug information. So it now takes about 0.40.
+**The base is the host's.** Tine's ordinary build of VeeR EL2 had measured 0.80 of g++ `-Os`, where the prototype had 0.51 for clang `-O2`. Run at once here, clang `-O2` takes 0.83 and Tine 0.87 to 0.88, with its start-up.
+So no flag, mark or tick is hiding a factor of 1.5. The 0.51 came from runs in turn on another, very busy host, and was not reproduced.
 
-### Next, in order of the gain to expect
+**What is left.** On VeeR EL2, chunks took 60% of the time and the runtime 24%: about 11 cycles for each line compared, 16 for each run and 35 for each segment reached. Between 53% and 67% of the work must run with this grouping.
+Even one chunk for each statement would run about half of it, by the samples below. So such a design cannot reach 0.40 by this method. That would need a sleeper to be woken only by what it read on the path that it took, as a register with its enable low is not.
 
-The gains are bounds or estimates from the tables above.
+## A profile
 
-1. **A profile.** By the model of the cost it is worth a fifth to a third. Two of three runs on VeeR, and four of five on OpenTitan, wake nobody.
-2. **Pass over sleeping chunks in bulk:** up to 24% of OpenTitan. The prototype kept a bit for each chunk, tested many with one load, and flattened the calls. Here each costs a test and a branch, and each segment an epoch's test and a count.
-3. **Compare less:** up to 20%. A chunk compares 6 or 7 whole lines for each run, at about 13 instructions each, and must wait for its own narrow stores. The prototype compared values that were still in registers.
-4. **Keep `before` out of the usual path:** up to 11% of OpenTitan. Clocks that a process drives are exposed, so many chunks of about ten instructions watch one line each. One comparison could serve all the watchers of a line.
-5. **Keep the ordinary function beside its chunks,** for when all are busy. That is what would let it be on by default.
+A sampler in the guest noted which words changed in 512 evaluations, by RTL name. `-ftine-skip-profile=DIR` grouped by the samples under an earlier run's folder. Both are in the history. Each profile was timed on the test that made it, which flatters it.
+
+| | Guessed | With the profile |
+|---|---|---|
+| VeeR EL2 | 0.94 | 0.90 |
+| VeeR EL2, with Verilator's temporaries sampled too | | 0.95 to 1.02 |
+| C906, the same chunks' costs | 0.82 | 0.85 to 0.93 |
+| C906, a whole cycle in each sample, and smaller chunks | 0.80 | 0.75 |
+| BlackParrot, which was not used for tuning | 0.61 | 0.66 |
+
+The runtime already learns which chunks are busy, and much of a model's logic passes through local variables, which no sample sees. A twentieth at best did not pay for a stored format, a way back to the client,
+and ticks that must not depend on the grouping. So there is no profile, and a later night is as fast as the first.
 
 ## Verilator's own tests
 
