@@ -90,6 +90,9 @@ They are processor times over the ordinary build's, of runs of 5 to 9 s that sha
 | Letting every chunk sleep that can | VeeR 1.16, C906 0.99 |
 | Calling the chunks in turn in place of the ordinary function | It builds a quarter faster, but a busy design stayed 1.02 to 1.10. Values that pass between chunks go through memory |
 
+The manual's figures for BlackParrot, Vortex and C906 are of builds from a few commits before the last, with nearly the same choice of sleepers. Building took 1.18 times as long for E906, in a pair run at once.
+With the near bases it took 1.22 for BlackParrot and 1.16 for Vortex. UVM was not timed: a model is cut only from 1,000 signals, and classes are never cut.
+
 **The base is the host's.** Tine's ordinary build of VeeR EL2 had measured 0.80 of g++ `-Os`, where the prototype had 0.51 for clang `-O2`. Run at once here, clang `-O2` takes 0.83 and Tine 0.87 to 0.88, with its start-up.
 So no flag, mark or tick is hiding a factor of 1.5. The 0.51 came from runs in turn on another, very busy host, and was not reproduced.
 
@@ -118,7 +121,12 @@ those that must fail, that use tracing, SystemC, coverage, threads, `--savable` 
 
 | Verilator | Passed | Failed under that driver without skipping too | Did not build under it | Wrong, or stopped by the audit |
 |---|---|---|---|---|
-| 5.006 | 552 | 9 | 2 | 0 |
-| 5.052 | 847 | 15 | 3 | 0 |
+| 5.006, with the first runtime | 552 | 9 | 2 | 0 |
+| 5.052, with the first runtime | 847 | 15 | 3 | 0 |
+| 5.006, a random three fifths | 291 | 28 | 3 | 0 |
+| 5.052 | 848 | 55 | 19 | 0 |
 
-One found [a crash of the compiler](bugs/H540-a-chunk-without-signals-crashes-the-compiler.md). Ten generated designs agreed with the plain build on both Verilators; CI runs two.
+The last two rows are of a new driver, which takes slightly other tests. Its main loop misses some time slots, so more fail in both builds. It was restarted three times, and may have lost a few tests then.
+The first 259 of 5.052 ran with the near bases still in the compiler.
+
+One found [a crash of the compiler](bugs/H540-a-chunk-without-signals-crashes-the-compiler.md). Ten generated designs agreed with the plain build on both Verilators under the first runtime, and six on 5.006 under this one; CI runs two on both.
