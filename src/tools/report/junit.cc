@@ -70,7 +70,7 @@ std::vector<CaseText> TextsOf(const Manifest& manifest, const TestCase& test) {
   for (const auto& [tag, stream, file] : {std::tuple("system-out", abi::Stream::kStdout, record.stdout_text),
                                           std::tuple("system-err", abi::Stream::kStderr, record.stderr_text)}) {
     CaseText text = {tag, file};
-    if (manifest.spec.job.tests && test.failure) {
+    if (manifest.spec.job.tests && (test.failure || (test.error && !test.task.is_root()))) {
       const auto saved = record.files.find(fmt::format("{}/{}", test.name, LogOf(stream)));
       if (!test.task.is_root()) text.file = saved == record.files.end() ? FileRef() : saved->second;
       text.stretches = {{.end = text.file.size}};
