@@ -967,6 +967,14 @@ A second reader found the first two changes as strict as before. **The third was
 The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB. That edit has had no reader but its author.
 The same reader found the changes to the page's offered commands, to `terminal.py` and to the refusals of `debug` right, and no weaker.
 
+## The runtime calls a model's chunks
+
+None is a fault test. See [skipping.md](skipping.md).
+
+| Change | Why |
+|---|---|
+| The six planted bugs of `test_random_chips.py` are in `planted.cpp`, and lie about a function's description | They wrapped `before` and `after`, which are gone. Five are the same bugs. In place of each chunk's first reader, a third of all reads is now left out. The comparison must catch all six, and the audit three, as before |
+
 With [running tests that can be read](live-tests.md):
 
 | Change | Why |

@@ -7,14 +7,14 @@ tine_library(task
   LINKS tine_sandbox tine_tool tine_workspace)
 target_sources(tine_task PRIVATE attempt_outbox.cc clock_lease.cc outbox.cc rollback.cc tool_calls.cc)
 target_sources(tine_task PRIVATE file_calls.cc fork_calls.cc heartbeat.cc inline_forks.cc inline_results.cc inline_window.cc undo_log.cc)
-target_sources(tine_task PRIVATE block_scan.cc pager_slabs.cc scratch_slabs.cc)
+target_sources(tine_task PRIVATE block_scan.cc kept_slabs.cc pager_slabs.cc scratch_slabs.cc)
 target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint.cc checkpoint_codec.cc pager_checkpoint.cc)
 target_sources(tine_task PRIVATE checkpoint_series.cc checkpoint_thinning.cc series_keeper.cc task_position.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task
   SOURCES children_test.cc draft_file_test.cc file_tables_test.cc island_scan_test.cc open_pages_test.cc read_ahead_test.cc
           merged_blocks_test.cc read_around_test.cc readable_blocks_test.cc patch_checks_test.cc superseded_test.cc
-          pager_test.cc private_blocks_test.cc simulator_error_test.cc
+          kept_slabs_test.cc pager_test.cc private_blocks_test.cc simulator_error_test.cc
   LINKS tine_specimen)
 
 # Finding where children should run.
