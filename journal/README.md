@@ -13,6 +13,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The compiler driver](compiler-driver.md)
 - [Marks](marks.md)
 - [No marks where nothing is kept](two-bodies.md)
+- [Long functions: building UVM](long-functions.md)
 - [Ticks](ticks.md)
 - [Skipping idle logic](skipping.md)
 - [Signals and limits between whole operations](whole-operations.md)

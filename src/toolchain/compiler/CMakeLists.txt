@@ -6,7 +6,7 @@ target_include_directories(tine_compiler SYSTEM PUBLIC ${LLVM_DIR}/include)
 target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")
 
 # Loaded into clang, so it is never sanitized.
-add_library(tine_pass MODULE assembly_text.cc pass/assembly.cc pass/facet_ids.cc pass/library_calls.cc pass/library_reports.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
+add_library(tine_pass MODULE assembly_text.cc pass/assembly.cc pass/facet_ids.cc pass/library_calls.cc pass/library_reports.cc pass/long_functions.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
             pass/shared_definitions.cc pass/stream_buffers.cc pass/ticks.cc pass/visible_stores.cc pass/whole_variables.cc)
 target_sources(tine_pass PRIVATE pass/mark_checks.cc pass/narrow_loads.cc pass/needless_marks.cc pass/second_body.cc pass/second_body_scopes.cc)
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)

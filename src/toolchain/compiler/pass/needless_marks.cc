@@ -10,6 +10,7 @@
 #include <llvm/Transforms/Utils/Local.h>
 
 #include "abi/marked_places.h"
+#include "toolchain/compiler/pass/long_functions.h"
 #include "toolchain/compiler/pass/mark_checks.h"
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/second_body.h"
@@ -144,7 +145,7 @@ void SkipNeedlessMarks(llvm::Module& module) {
   const Forks forks(module);
   for (llvm::Function& function : module) {
     if (function.isDeclarationForLinker() || function.hasOptNone() || function.hasFnAttribute(llvm::Attribute::Cold) ||
-        !CanHaveSecondBody(function)) {
+        !CanHaveSecondBody(function) || IsMostlyCalls(function)) {
       continue;
     }
     llvm::EliminateUnreachableBlocks(function);

@@ -6,7 +6,8 @@
 
 namespace tine {
 
-// After AddMarks and AddTicks, so that the bodies differ in nothing else. Unoptimised and cold functions always mark.
+// After AddMarks and AddTicks, so that the bodies differ in nothing else. Unoptimised and cold functions always mark,
+// and so do those that are mostly calls.
 void SkipNeedlessMarks(llvm::Module& module);
 
 }  // namespace tine

@@ -14,6 +14,7 @@
 #include "toolchain/compiler/pass/idle_plusargs.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
+#include "toolchain/compiler/pass/long_functions.h"
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/model_functions.h"
 #include "toolchain/compiler/pass/narrow_loads.h"
@@ -54,6 +55,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     ReportSimulatedTime(module);
     GuardTimeStamps(module);
     ReportCountedErrors(module);
+    for (llvm::Function& function : module) PrepareIfLong(function);
     FavourSpeedInSimulator(module);
     for (llvm::Function& function : module) {
       DeclareSignalsReadable(function);
@@ -114,6 +116,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
       RedirectLibraryCalls(module);
     }
     AddTicks(module, ticks);
+    for (llvm::Function& function : module) ForgetInlinedLibraryVariables(function);
     if (with_marks) SkipNeedlessMarks(module);
     for (llvm::Function& function : module) KeepLoadsNarrow(function);
     VouchForCode(module);
