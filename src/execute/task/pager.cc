@@ -54,7 +54,7 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
       blobs_(blobs),
       map_(map),
       readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 2}),
-      writable_(sandbox, budget, window_bytes / 2),
+      writable_(sandbox, budget, blobs.cache().spares(), window_bytes / 2),
       private_(sandbox, budget, window_bytes / 2),
       prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {
   sandbox.set_audit([this](bool is_settled) { return Audit(is_settled); });
@@ -62,8 +62,8 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
 }
 
 Result<> Pager::Audit(bool is_settled) {
-  const std::uint64_t charged_bytes =
-      2 * kBlockBytes * writable_.share().size() + writable_.slabs().bytes() + private_.bytes();
+  const std::uint64_t charged_bytes = 2 * kBlockBytes * writable_.share().size() + writable_.slabs().bytes() +
+                                      writable_.slabs().kept_bytes() + private_.bytes();
   granted_bytes_ = is_settled ? charged_bytes : std::max(granted_bytes_, charged_bytes);
   // Of the many sandboxes of a tree, each runs only now and then.
   if (is_settled && sandbox_.cpu_time() - audited_cpu_time_ < kWorthAnAudit) return {};
@@ -99,6 +99,7 @@ Result<> Pager::ShrinkIfNeeded() {
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, const WriteSet* writes) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
+  writable_.slabs().ClearKept();
   peak_bytes_ = faulted_blocks_ = recipes_read_alone_ = 0;
   writes_ = writes;
   is_only_child_ = writes != nullptr && writes->siblings() == 1;
@@ -458,6 +459,7 @@ void Pager::Park() {
   const bool is_one_of_too_many = depth_ > kMostUsualDepth && 2 * abi::kMaxDepth * bytes > budget_.limit_bytes();
   if (is_one_of_too_many || budget_.pressure() > (IsWindowLeast() ? kCrowded : kNone)) ClearWindow();
   readable_.Park();
+  writable_.slabs().GiveKeptBack();
 }
 
 void Pager::ClearWindow() {
@@ -506,6 +508,7 @@ Result<> Pager::Finish(WriteSet* writes) {
     const bool changed = writable.TakeChanges(changes_);
     if (changed) run.Add(block);
     if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
+    if (writable.is_in_slab()) ClearInSlab(block, writable, changed);
     // The end of a long fill would hold on to a slot in the middle of those that the next fill wants side by side.
     const bool ends_stream = streamed_blocks_ > 0 && writable.is_ahead_of_fill() && !writable.is_hot();
     if (ends_stream || writable.is_in_slab() ||

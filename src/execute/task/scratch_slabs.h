@@ -3,11 +3,14 @@
 #include <array>
 #include <bitset>
 #include <map>
-#include <vector>
+#include <set>
 
-#include "data/store/arena.h"
+#include "base/memory/budget.h"
+#include "data/store/frame_sizes.h"
+#include "data/store/huge_pages.h"
 #include "data/workspace/range.h"
 #include "execute/sandbox/sandbox.h"
+#include "execute/task/kept_slabs.h"
 
 namespace tine {
 
@@ -21,12 +24,14 @@ class ScratchSlabs {
   // For Sandbox::Start.
   static std::uint64_t FileBytes(const MemoryBudget& budget);
 
-  ScratchSlabs(Sandbox& sandbox, MemoryBudget& budget) : sandbox_(sandbox), budget_(budget) {}
+  ScratchSlabs(Sandbox& sandbox, MemoryBudget& budget, Spares& spares)
+      : sandbox_(sandbox), budget_(budget), kept_(sandbox.scratch_file(), budget, spares) {}
   ScratchSlabs(const ScratchSlabs&) = delete;
   ~ScratchSlabs() { Recharge(0); }
 
   bool empty() const { return extents_.empty(); }
   std::uint64_t bytes() const { return bytes_; }
+  std::uint64_t kept_bytes() const { return kept_.bytes(); }
   std::uint32_t mappings() const { return mappings_; }
   // Those of the group that begins there.
   Members MembersOf(BlockIndex group) const;
@@ -40,8 +45,15 @@ class ScratchSlabs {
   void MapMarks(BlockIndex group, Members members);
   Block& ContentsOf(BlockIndex block) const;
   Block& MarksOf(BlockIndex block) const;
-  // Both. A slab's memory goes with the last of its blocks.
+  // Both. With the last of its blocks, a slab's memory is no longer charged, and is only kept.
   void Unmap(BlockIndex block);
+  // Before that, these spare clearing them again.
+  void OnContentsCleared(BlockIndex block) { OnCleared(block, PlaceOf(block)); }
+  void OnMarksCleared(BlockIndex block) { OnCleared(block, kFirstFrameOfMarks + PlaceOf(block)); }
+
+  // Before a task's first instruction. See KeptSlabs::Clear.
+  void ClearKept();
+  void GiveKeptBack();
 
  private:
   static constexpr std::uint32_t kGroupsPerExtent = 32;
@@ -65,6 +77,8 @@ class ScratchSlabs {
   static std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kBlocksPerExtent; }
   MutableByteView BytesAt(const Extent& extent, std::uint32_t frame, std::uint64_t size_bytes) const;
   void Map(Extent& extent, std::uint32_t slab, Members members);
+  void OnCleared(BlockIndex block, std::uint32_t frame);
+  void UnmapFileIfUnused();
   void Unmap(Extent& extent, std::uint32_t frame);
   // Gives memory to that slab, and perhaps to the next few.
   void Make(Extent& extent, std::uint32_t slab);
@@ -74,13 +88,14 @@ class ScratchSlabs {
   Sandbox& sandbox_;
   MemoryBudget& budget_;
   HugePages huge_pages_;
-  Mapping file_;                             // Only while it is needed, since it takes many addresses.
-  std::vector<std::uint64_t> free_offsets_;  // For extents.
-  std::map<BlockIndex, Extent> extents_;     // By first block. None is empty.
+  Mapping file_;                          // Only while it is needed, since it takes many addresses.
+  std::set<std::uint64_t> free_offsets_;  // For extents. Siblings take them in the same order.
+  std::map<BlockIndex, Extent> extents_;  // By first block. None is empty.
   std::uint64_t bytes_ = 0;
   std::uint64_t mapped_slabs_ = 0;
   std::uint32_t mappings_ = 0;
   ledger::Charge charge_{ledger::Tag::kNobody};
+  KeptSlabs kept_;
 };
 
 }  // namespace tine
