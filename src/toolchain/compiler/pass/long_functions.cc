@@ -8,6 +8,7 @@
 
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/model_functions.h"
+#include "toolchain/compiler/skip/outline.h"
 
 namespace tine {
 namespace {
@@ -28,7 +29,8 @@ bool IsLongMethod(const llvm::Function& function) {
 }
 
 bool IsLongCode(const llvm::Function& function) {
-  return (IsLongMethod(function) || IsLong(function, kCallsOfLongFunction)) && EvaluatedModuleOf(function) == nullptr;
+  if (!IsLongMethod(function) && !IsLong(function, kCallsOfLongFunction)) return false;
+  return EvaluatedModuleOf(function) == nullptr && !skip::IsChunk(function);
 }
 
 // Clang follows each assignment to a variable through each block, which takes time as their product.

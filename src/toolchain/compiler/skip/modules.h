@@ -30,6 +30,13 @@ class Modules {
   // What its first parameter points to, if that is a module.
   const llvm::DICompositeType* ModuleOf(const llvm::Function& function);
 
+  // The member of a module, or of the class of a model's method, that points to the table of all modules. Or null.
+  const Member* TablePointerOf(const llvm::DICompositeType& type);
+  const Member* TablePointerOf(const llvm::Function& method);
+  static const llvm::DICompositeType* TargetOf(const Member& pointer);
+  // In all the modules of such a table.
+  std::size_t CountSignals(const llvm::DICompositeType& table);
+
  private:
   bool NamesInstance(const llvm::DICompositeType& module, const Member& member);
   std::uint64_t WordBytes(const llvm::DIType* type);
@@ -39,6 +46,7 @@ class Modules {
   llvm::DenseMap<const llvm::DIType*, std::uint64_t> word_bytes_;
   llvm::DenseMap<const llvm::DIType*, bool> is_module_;
   llvm::DenseMap<const Member*, bool> is_fixed_;
+  llvm::DenseMap<const llvm::DIType*, std::size_t> signal_counts_;
 };
 
 // For abi::skip::Scope::module_class.
