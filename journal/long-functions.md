@@ -35,7 +35,11 @@ A small bench on the whole of UVM, in 47 groups of files. The run makes, clones,
 |---|---|---|---|
 | clang, with no debug information | 728 | 26 | 4.2; 4.2 |
 | Tine before | 2,379 | 491 | 5.0; 3.9 |
-| Tine now | NOW |
+| Tine, with limits of 30 and 100 calls | 1,397 | 324 | 4.4; 4.3 |
+| Tine, with limits of 8 and 25 | 1,152 | 258 | 4.7; 4.3 |
+
+So the build takes 1.6 times clang's time, where the target is 1.5, and a run may be a tenth slower than before. Its largest process had 1.3 GB against clang's 0.4, so the target for memory is missed too.
+The last row is a trial that applied the lower limits to every function, and dropped all inlined variables. The rule as it stands was not timed on the whole of UVM.
 
 ## What is left
 
