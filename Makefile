@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-history bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-history bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces whole-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -123,10 +123,10 @@ night: examples plain-examples plain-traces
 plain-traces: plain-examples
 	$(PLAIN_CXX) -O2 -Ibench/plain bench/night/traces.cc -o $(BUILD)/plain/traces
 
-# make real-night ARGS="--faults steady --steps peer-longest first second"
-real-night: examples plain-soc
-	@$(MAKE) -s -j $(JOBS) -C bench/night/real OUT=$(abspath $(BUILD))/examples CXX=$(abspath $(BUILD))/bin/tine-c++ LINK='$$(CXX)'
-	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/night/real_night.py $(ARGS)
+# make whole-night ARGS="--scale 0.25 --native clang --no-skip"
+whole-night: examples plain-soc
+	$(PLAIN_CXX) -O2 -pthread -Ibench/shapes/threads bench/shapes/shapes.cc -o $(BUILD)/plain/shapes
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/night/whole_night.py $(ARGS)
 
 plain-soc: plain-traces | bench-packages
 	@$(MAKE) -s -j $(JOBS) -C bench/night/real OUT=$(abspath $(BUILD))/plain CXX="$(PLAIN_CXX)" LINK='$$(CXX)' EXTRA=plain_branch.cc

@@ -16,12 +16,12 @@ import tempfile
 import time
 from pathlib import Path
 
+import real_builds
 import real_jobs
 import real_peer
 import real_tine
 import verdict
 import yardstick
-from harness.build import BUILD
 from harness.cluster import ClusterClient
 from records import NativeShare, Plan, TineNight, load
 
@@ -33,11 +33,11 @@ def plan(options: argparse.Namespace) -> None:
 
 
 def run_natively(test_list: real_jobs.TestList, test: real_jobs.Test) -> real_peer.Native:
-    command = [str(BUILD / "plain/soc"), *test_list.arguments, *test.arguments]
+    command = test_list.native_command(test, real_builds.CLANG_BENCH)
     with tempfile.TemporaryDirectory() as folder, open(f"{folder}/stdout.log", "w") as out, open(f"{folder}/stderr.log", "w") as errors:
         with subprocess.Popen(command, cwd=folder, stdout=out, stderr=errors) as process:
             _, process.returncode, usage = os.wait4(process.pid, 0)
-        return real_peer.Native(real_peer.answer(Path(folder)), usage.ru_utime + usage.ru_stime)
+        return real_peer.Native(real_peer.native_answer(Path(folder), test_list), usage.ru_utime + usage.ru_stime)
 
 
 def native(options: argparse.Namespace) -> None:

@@ -40,10 +40,6 @@ def between(watches: list[Looks], began: float, ended: float) -> list[Looks]:
     return [[look for look in looks if began <= look["at"] <= ended] for looks in watches]
 
 
-def sampled_speed(watches: list[Looks]) -> float:
-    return sum(statistics.mean(look["speed"] for look in looks if "speed" in look) for looks in watches)
-
-
 def show_accounts(watches: list[Looks], night: TineNight, cores: int) -> None:
     used_s: dict[str, float] = collections.defaultdict(float)
     ticks = [collections.Counter[str]() for _ in range(PARTS)]
@@ -76,7 +72,4 @@ def judge(plan: Plan, natives: list[NativeShare], night: TineNight, watch_files:
     print(f"the machines' speeds are {min(speeds):.2f} to {max(speeds):.2f}; {night.seconds:.1f} s, efficiency {efficiency:.3f}")
     if watches := [list(map(json.loads, file.read_text().splitlines())) for file in watch_files]:
         during = between(watches, night.began, night.began + night.seconds)
-        natively = between(watches, statistics.median(share.began for share in natives), min(share.ended for share in natives))
-        slowness = sampled_speed(natively) / sampled_speed(during)
-        print(f"a sample took {slowness:.3f} times as long as beside the native tests; scaled by that, {efficiency * slowness:.3f}")
         show_accounts(during, night, plan.machines * plan.slots)

@@ -1,19 +1,15 @@
-"""Prints a line of JSON every two seconds, for ever: what this machine's processors have done, and now and then how fast they are.
+"""Prints a line of JSON every two seconds, for ever: what this machine's processors have done.
 
-It uses about a hundredth of a core. After a power cut, start it again, and append to the same file.
+After a power cut, start it again, and append to the same file.
 """
 
 import contextlib
-import itertools
 import json
 import os
-import threading
 import time
 from pathlib import Path
 
-import real_speed
-
-PERIOD_S, LOOKS_PER_SAMPLE = 2, 10
+PERIOD_S = 2
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
@@ -30,13 +26,9 @@ def processes() -> dict[str, float]:
 
 
 def main() -> None:
-    at_once = threading.Event()
-    at_once.set()
-    for look in itertools.count(1):
+    while True:
         ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
         row = {"at": time.time(), "all": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7], "processes": processes()}
-        if look % LOOKS_PER_SAMPLE == 0:
-            row["speed"] = real_speed.watch(at_once)
         print(json.dumps(row), flush=True)
         time.sleep(PERIOD_S)
 

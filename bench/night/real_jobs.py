@@ -2,24 +2,31 @@
 
 At scale 1 there are 48 lists of about 1,200 tests in all, which take about 15,500 core-seconds natively. Each test boots for 2 to
 6 s, and changes 10 to 100 MB. After that their lengths are lognormal, and the longest takes 300 s: half of a night of ten minutes
-on 32 cores. One job of 60,000 tasks and the 20 data-heavy jobs are kept from jobs.py. Some of the lists may be of commands: in
-turn, a script that runs Icarus, and the plain build of the same bench.
+on 32 cores. One job of 60,000 tasks and the 20 data-heavy jobs are kept from jobs.py. These parts may be added:
+
+  commands   One list in six is of commands: in turn, a script that runs Icarus, and the plain build of the same bench
+  steps      One list in six has a command before its bench and another after it
+  shapes     A storm, a tree and a hot table, from bench/shapes
 """
 
 import dataclasses
 import json
 import math
 import random
+from collections.abc import Collection
 from pathlib import Path
 
 import jobs
-from harness.build import BUILD, REPO
+import real_builds
+from harness.build import REPO
 
 CYCLES_PER_S = 380_000  # Of a plain build. It is a constant, so that every version is timed on the same night.
 LISTS, TESTS, WORK_S, LONGEST_S = 48, 1200, 15_500, 300
 WILD_SHARE, WILD_FACTOR = 0.01, 10
 GIANT_SHARDS = 30
-PLAIN_BENCH = BUILD / "plain/soc"
+LISTS_PER_KIND = 6
+FAIL = "cycles, sum 0[0-3]"  # By its checksum, one test of a bare bench in 64 fails.
+STEP_SCRIPT = REPO / "bench/night/real/step"
 ICARUS_SCRIPT, ICARUS_FLOW = REPO / "bench/night/real/icarus", REPO / "tests/linux_commands/flows/vvp"  # Its cycles are about as long.
 
 
@@ -42,20 +49,32 @@ class TestList:
     boot_s: float
     tests: list[Test]
     command: Path | None = None  # If its tests are commands.
+    has_steps: bool = False
+
+    @property
+    def fail(self) -> str | None:
+        return None if self.command or self.has_steps else FAIL
+
+    def native_command(self, test: Test, bench: Path) -> list[str]:
+        steps = [str(STEP_SCRIPT), "all", str(test.seed)] if self.has_steps else []
+        return [*steps, str(self.command or bench), *self.arguments, *test.arguments]
 
     @property
     def arguments(self) -> list[str]:
         return [f"+megabytes={self.megabytes}", f"+boot={round(self.boot_s * CYCLES_PER_S)}"]
 
     def toml(self, branched: bool, image: Path | None = None) -> str:
-        """A list of commands needs the image, and is never branched."""
+        """Only a bare bench is branched. The others need the image."""
         lines = [f"args = {json.dumps(self.arguments)}", 'pass = "^TEST PASSED"']
         if self.command:
             lines += [f"command = {json.dumps([str(self.command)])}", f"image = {json.dumps(str(image))}"]
-        elif branched:
-            lines.append('branch_at = "call"')
+        elif self.has_steps:
+            lines += [f"after = {json.dumps([str(STEP_SCRIPT), 'after'])}", f"image = {json.dumps(str(image))}"]
+        else:
+            lines += [f'fail = "{self.fail}"', *['branch_at = "call"'] * branched]
         for test in self.tests:
             lines += ["[[test]]", f'name = "{test.name}"', f"args = {json.dumps(test.arguments)}"]
+            lines += [f"before = {json.dumps([str(STEP_SCRIPT), 'before', str(test.seed)])}"] * self.has_steps
         return "\n".join(lines) + "\n"
 
 
@@ -87,19 +106,23 @@ def _forking(share: float) -> list[jobs.Job]:
     return giants[: round(share + 0.4)] + traces[: math.ceil(len(traces) * share)]
 
 
-def nights(seed: int, scale: float, width: float, command_share: float = 0) -> tuple[Night, Night]:
-    """Two nights of the same tests and the same work. `scale` is of every length, and `width` of the number of cores.
+def _shapes(share: float) -> list[jobs.Job]:
+    """At a share of 1 the storm writes 1 GB in columns, the tree has 16,000 tasks, and the table has 600 MB."""
+    kinds = ("storm", "transpose", share, 25 * share), ("tree", "tree", share, 40 * share), ("table", "lookup", share / 10, 10)
+    return [jobs.Job(kind, "shapes", [name, str(size)], work_s, user) for (kind, name, size, work_s), user in zip(kinds, jobs.USERS)]
 
-    `command_share` is of the lists.
-    """
+
+def nights(seed: int, scale: float, width: float, parts: Collection[str] = ()) -> tuple[Night, Night]:
+    """Two nights of the same tests and the same work. `scale` is of every length, and `width` of the number of cores."""
     shape = random.Random(seed)
     users = shape.choices(jobs.USERS, [1 / rank**1.5 for rank in range(1, len(jobs.USERS) + 1)], k=math.ceil(LISTS * width))
     sizes = [shape.lognormvariate(0, 1) for _ in users]
     first, second = [], []
     for number, (user, size) in enumerate(zip(users, sizes)):
         tonight = TestList(f"chip{number}", user, shape.randint(10, 100), shape.uniform(2, 6) * scale, [])
-        if (commands := math.ceil((number + 1) * command_share)) > math.ceil(number * command_share):
-            tonight.command = (PLAIN_BENCH, ICARUS_SCRIPT)[commands % 2]
+        if "commands" in parts and number % LISTS_PER_KIND == 0:
+            tonight.command = (ICARUS_SCRIPT, real_builds.CLANG_BENCH)[number // LISTS_PER_KIND % 2]
+        tonight.has_steps = "steps" in parts and number % LISTS_PER_KIND == 1
         before = dataclasses.replace(tonight, tests=[])
         for index in range(math.ceil(TESTS * width * size / sum(sizes))):
             length_s = shape.lognormvariate(math.log(3), 1.5) * scale
@@ -108,7 +131,8 @@ def nights(seed: int, scale: float, width: float, command_share: float = 0) -> t
             before.tests.append(Test(f"chip{number}-test{index}", shape.getrandbits(62) + 1, length_s * change))
         first.append(before)
         second.append(tonight)
-    return _fit(Night(first, _forking(scale * width)), scale, width), _fit(Night(second, _forking(scale * width)), scale, width)
+    forking = _forking(scale * width) + (_shapes(scale * width) if "shapes" in parts else [])
+    return _fit(Night(first, forking), scale, width), _fit(Night(second, forking), scale, width)
 
 
 def shards(job: jobs.Job) -> list[list[str]]:

@@ -155,6 +155,7 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   schedule::Answer answer = TRY(PackResult(*result, id().task, *this));
   const schedule::Duration took = std::max(used_.total(), result->test ? result->test->cpu_time : schedule::Duration());
   if (took >= schedule::Effort::kLeastTime) answer.effort = {took, pooled.runner->MeasurePeakBytes()};
+  answer.has_failed = result->outcome != tine::Outcome::kOk;
   if (!start_.remake || !IsQuickAnswer(*result)) {
     SaveIfWorthIt(driver_, site_, start_.spec, *result, answer, stopwatch_->Read().own());
   }

@@ -19,7 +19,7 @@ struct Stored {
   TINE_FIELDS(history, checksum)
 };
 
-Hash ChecksumOf(const JobHistory& history) { return HashValues("history 1", history); }
+Hash ChecksumOf(const JobHistory& history) { return HashWithAddedFields("history 1", history); }
 
 }  // namespace
 
@@ -84,7 +84,7 @@ schedule::Forecast RunHistory::Foresee(const std::function<JobHistory()>& load, 
 
 std::optional<HistoryFile> RunHistory::Finish(const RunTicket& ticket, const schedule::Efforts& efforts) {
   const MutexLock lock(mutex_);
-  if (!past_ || efforts.ended.empty() || (past_->children.empty() && efforts.notable.empty())) return std::nullopt;
+  if (!past_ || !past_->IsNews(efforts)) return std::nullopt;
   past_->Add(efforts, named_);
   return Histories::FileOf(ticket, *past_);
 }

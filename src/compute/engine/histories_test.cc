@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/scratch_folder.h"
 
 namespace tine::engine {
@@ -13,7 +15,7 @@ using schedule::Interval;
 
 JobHistory TwoTests() {
   JobHistory history;
-  history.Add({.ended = Indexes(Interval(0, 2)), .notable = {{0, {.time = 10s, .memory_bytes = 7}}, {1, {.time = 2s}}}},
+  history.Add({.passed = Indexes(Interval(0, 2)), .notable = {{0, {.time = 10s, .memory_bytes = 7}}, {1, {.time = 2s}}}},
               {{0, KeyOfChild("long", 0)}, {1, KeyOfChild("short", 1)}});
   return history;
 }
@@ -28,9 +30,42 @@ TEST(JobHistory, AMeasuredTimeOutranksACostAndGivesCostsTheirUnit) {
 
 TEST(JobHistory, ARunOfSomeTestsKeepsTheOthers) {
   JobHistory history = TwoTests();
-  history.Add({.ended = Indexes(Interval(0, 1)), .notable = {{0, {.time = 3s}}}}, {{0, KeyOfChild("short", 0)}});
+  history.Add({.passed = Indexes(Interval(0, 1)), .notable = {{0, {.time = 3s}}}}, {{0, KeyOfChild("short", 0)}});
   EXPECT_EQ(history.children.at(KeyOfChild("short", 0)).time, 3s);
   EXPECT_EQ(history.children.at(KeyOfChild("long", 0)).time, 10s);
+}
+
+TEST(JobHistory, AFailureLeavesACostInForce) {
+  JobHistory history;
+  history.Add({.cut_short = {{0, {.time = 1s}}, {1, {.time = 9s}}}}, {});
+  const std::vector<ChildHint> hints = {{.cost = 300}, {.cost = 2}};
+  EXPECT_EQ(history.Foresee({.count = 2}, hints).children,
+            (std::vector<schedule::Effort>{{.time = 300s}, {.time = 9s}}));
+}
+
+TEST(JobHistory, ExpectsTheMostThatAChildHasTakenFromItsLastPassOn) {
+  constexpr std::uint32_t kChildren = 6;
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    JobHistory history;
+    std::vector<schedule::Effort> model(kChildren);
+    for (int night = 0; night < 10; ++night) {
+      schedule::Efforts efforts;
+      for (std::uint32_t child = 0; child < kChildren; ++child) {
+        const schedule::Effort took{.time = 1s * (1 + (random() % 100)), .memory_bytes = random() % 100};
+        const std::uint64_t fate = night == 0 ? 0 : random() % 4;  // It passes, fails, is cut off, or never starts.
+        if (fate == 3) continue;
+        efforts.OnGotTo(child, {.time = took.time / 2});
+        if (fate == 2) efforts.OnGotTo(child, took);
+        if (fate < 2) efforts.OnEnded(child, {.effort = took, .has_failed = fate == 1});
+        if (fate == 0) model[child] = {};
+        model[child].RaiseTo(took);
+      }
+      history.Add(efforts, {});
+      history = Histories::Parse(Histories::FileOf({}, history).contents).value();
+      ASSERT_EQ(history.Foresee({.count = kChildren}, {}).children, model) << "seed " << seed << ", night " << night;
+    }
+  }
 }
 
 TEST(JobHistory, AnyNumberWillDoAsACost) {

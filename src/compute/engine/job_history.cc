@@ -25,7 +25,7 @@ Effort MedianOf(const schedule::Efforts& run) {
   std::vector<Effort> efforts;
   std::ranges::copy(std::views::values(run.notable), std::back_inserter(efforts));
   std::ranges::sort(efforts, std::greater(), &Effort::time);
-  const std::size_t middle = boost::icl::length(run.ended) / 2;
+  const std::size_t middle = boost::icl::length(run.passed) / 2;
   return middle < efforts.size() ? efforts[middle] : Effort();
 }
 
@@ -35,13 +35,23 @@ ChildKey KeyOfChild(std::string_view name, std::uint32_t number) {
   return name.empty() ? ChildKey{number} : schedule::FingerprintOf(AsBytes(name));
 }
 
+bool JobHistory::IsNews(const schedule::Efforts& run) const {
+  const bool is_empty = children.empty() && at_least.empty();
+  return !run.notable.empty() || !run.cut_short.empty() || (!run.passed.empty() && !is_empty);
+}
+
 void JobHistory::Add(const schedule::Efforts& run, const std::map<std::uint32_t, ChildKey>& named) {
-  if (run.ended.empty() || (children.empty() && run.notable.empty())) return;
+  const auto key_of = [&](std::uint32_t number) {
+    return named.contains(number) ? named.at(number) : KeyOfChild("", number);
+  };
+  if (at_least.size() + run.cut_short.size() > kMostChildren) at_least.clear();
+  for (const auto& [number, effort] : run.cut_short) at_least[key_of(number)].RaiseTo(effort);
   if (children.size() + run.notable.size() > kMostChildren) children.clear();
-  if (2 * boost::icl::length(run.ended) >= children.size()) usual = MedianOf(run);
-  for (const schedule::Interval& numbers : run.ended) {
+  if (2 * boost::icl::length(run.passed) >= children.size()) usual = MedianOf(run);
+  for (const schedule::Interval& numbers : run.passed) {
     for (std::uint32_t number = numbers.lower(); number < numbers.upper(); ++number) {
-      const ChildKey key = named.contains(number) ? named.at(number) : KeyOfChild("", number);
+      const ChildKey key = key_of(number);
+      at_least.erase(key);
       if (const auto notable = run.notable.find(number); notable != run.notable.end()) {
         children[key] = notable->second;
       } else if (usual == Effort()) {
@@ -54,8 +64,9 @@ void JobHistory::Add(const schedule::Efforts& run, const std::map<std::uint32_t,
 }
 
 schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const ChildHint> hints) const {
-  if ((children.empty() && hints.empty()) || fork.count > kWidestFork) return {};
+  if ((children.empty() && at_least.empty() && hints.empty()) || fork.count > kWidestFork) return {};
   const ChildHint no_hint;
+  std::vector<std::pair<std::uint32_t, Duration>> least_times;
   schedule::Forecast forecast;
   std::vector<std::uint32_t> guessed;
   double most_cost = 0;
@@ -63,8 +74,13 @@ schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const Chi
   double measured_seconds = 0;
   for (std::uint32_t index = 0; index < fork.count; ++index) {
     const ChildHint& hint = index < hints.size() ? hints[index] : no_hint;
-    const auto past = children.find(KeyOfChild(hint.name, TaskId::FirstTryOf(fork.first_child + index)));
+    const ChildKey key = KeyOfChild(hint.name, TaskId::FirstTryOf(fork.first_child + index));
+    const auto past = children.find(key);
     Effort& effort = forecast.children.emplace_back(past != children.end() ? past->second : usual);
+    if (const auto least = at_least.find(key); least != at_least.end()) {
+      effort.RaiseTo({.memory_bytes = least->second.memory_bytes});
+      least_times.emplace_back(index, least->second.time);
+    }
     effort.memory_bytes = std::min(hint.memory_bytes.value_or(effort.memory_bytes), kMostBytes);
     if (!hint.cost) continue;
     most_cost = std::max(most_cost, CostOf(hint));
@@ -81,6 +97,7 @@ schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const Chi
   for (const std::uint32_t index : guessed) {
     forecast.children[index].time = std::chrono::duration_cast<Duration>(CostOf(hints[index]) * unit * 1.0s);
   }
+  for (const auto& [index, time] : least_times) forecast.children[index].RaiseTo({.time = time});
   forecast.is_guess = !guessed.empty() && !is_unit_known;
   return forecast;
 }

@@ -15,10 +15,13 @@ ChildKey KeyOfChild(std::string_view name, std::uint32_t number);
 struct JobHistory {
   std::map<ChildKey, schedule::Effort> children;
   schedule::Effort usual;  // For a child that is not listed.
+  std::map<ChildKey, schedule::Effort> at_least;  // The furthest that each has got since it last passed.
   TINE_FIELDS(children, usual)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(at_least)
 
-  // Children that the run did not have, or did not finish, stay as they were. `named` has the keys of those with names.
+  bool IsNews(const schedule::Efforts& run) const;
+  // A child that passed shows what it takes. One that failed or was cut off shows only that it takes no less. `named`
+  // has the keys of those with names.
   void Add(const schedule::Efforts& run, const std::map<std::uint32_t, ChildKey>& named);
   // `hints` is empty, or has one for each child. A measured time outranks a cost, and a given size a measured one.
   schedule::Forecast Foresee(const ForkSpec& fork, std::span<const ChildHint> hints) const;

@@ -45,6 +45,18 @@ bool Interrupts(const Ending& ending) {
 
 }  // namespace
 
+void Efforts::OnEnded(std::uint32_t number, const Answer& answer) {
+  cut_short.erase(number);
+  if (answer.has_failed) return OnGotTo(number, answer.effort);
+  passed.add(number);
+  if (answer.effort != Effort() && notable.size() < kMostEfforts) notable[number] = answer.effort;
+}
+
+void Efforts::OnGotTo(std::uint32_t number, const Effort& effort) {
+  if (effort == Effort() || icl::contains(passed, number) || cut_short.size() >= kMostEfforts) return;
+  cut_short[number].RaiseTo(effort);
+}
+
 std::vector<Range> Forks::Fork::GrantsOf(std::uint32_t index) const {
   const auto found = grants.find(index);
   return found == grants.end() ? std::vector<Range>() : found->second;
@@ -320,6 +332,7 @@ bool Forks::OnWorked(const TaskId& task, NodeId node, std::optional<Duration> wo
     }
   }
   if (loan.node == node) loan.worked = worked;
+  if (worked && task.depth() == 1) efforts_.OnGotTo(TaskId::FirstTryOf(task.number()), {.time = *worked});
   return false;
 }
 
@@ -553,10 +566,7 @@ void Forks::MakeReady(Fork& fork, std::uint32_t index, Ending ending) {
   ++link_.progress().done;
   ready_bytes_ += SizeOf(ending);
   if (fork.family->id.parent.is_root() && !Interrupts(ending)) {
-    const std::uint32_t number = TaskId::FirstTryOf(fork.family->id.first_child + index);
-    const Effort& effort = std::get<Answer>(ending).effort;
-    efforts_.ended.add(number);
-    if (effort != Effort() && efforts_.notable.size() < kMostEfforts) efforts_.notable[number] = effort;
+    efforts_.OnEnded(TaskId::FirstTryOf(fork.family->id.first_child + index), std::get<Answer>(ending));
   }
   fork.ready.emplace(index, std::move(ending));
   fork.unfinished.subtract(index);

@@ -28,8 +28,12 @@ struct RootsChildren {
 
 // What the root's children have taken, by number.
 struct Efforts {
-  Indexes ended;
-  std::map<std::uint32_t, Effort> notable;  // The others took next to nothing.
+  Indexes passed;
+  std::map<std::uint32_t, Effort> notable;    // Of those. The others took next to nothing.
+  std::map<std::uint32_t, Effort> cut_short;  // How far those got that failed, or have not ended.
+
+  void OnEnded(std::uint32_t number, const Answer& answer);
+  void OnGotTo(std::uint32_t number, const Effort& effort);
 };
 
 struct StartedChild {

@@ -25,6 +25,11 @@ struct Effort {
   std::uint64_t memory_bytes = 0;
   TINE_FIELDS(time, memory_bytes)
   bool operator==(const Effort&) const = default;
+
+  void RaiseTo(const Effort& least) {
+    time = std::max(time, least.time);
+    memory_bytes = std::max(memory_bytes, least.memory_bytes);
+  }
 };
 
 // What an owner expects of the children that it has yet to lend.
@@ -56,8 +61,9 @@ struct Answer {
   std::shared_ptr<const Bytes> added;
   Fingerprint added_fingerprint{};
   Effort effort;
+  bool has_failed = false;  // So `effort` may be only a part of what it takes.
   TINE_FIELDS(bytes, fingerprint, needs_heap, path)
-  TINE_ADDED_FIELDS(added, added_fingerprint, effort)
+  TINE_ADDED_FIELDS(added, added_fingerprint, effort, has_failed)
   bool Valid() const { return bytes != nullptr; }
   std::size_t size_bytes() const { return bytes->size() + (added ? added->size() : 0); }
   // Leaves enough to compare another attempt with.
