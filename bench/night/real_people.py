@@ -36,7 +36,7 @@ def _tine(cluster: ClusterClient, user: str, verb: str, *arguments: str) -> str:
 
 
 def _poll(cluster: ClusterClient, user: str) -> None:
-    runs = [json.loads(line) for line in _tine(cluster, user, "ls", "--json").splitlines()]
+    runs = json.loads(_tine(cluster, user, "ls", "--json"))
     if lists := [run["run"] for run in runs if run["name"].startswith("chip")]:
         _tine(cluster, user, "tests", "--json", random.choice(lists))
 
