@@ -93,7 +93,8 @@ def run(night: real_jobs.Night, history: real_jobs.Night | None, farm: real_faul
     with tempfile.TemporaryDirectory(prefix="tine-peer-") as folder:
         for name in "seconds", *(f"nodes/{node}" for node in range(farm.nodes)):
             Path(folder, name).mkdir(parents=True)
-        command = ["parallel", "--jobs", str(farm.cores), "--retries", "50", "--colsep", " ", str(IN_SLOT), "{%}", str(farm.slots), "{}"]
+        command = ["parallel", "--jobs", str(farm.cores), "--retries", "50", "--halt", "now,fail=1", "--colsep", " "]
+        command += [str(IN_SLOT), "{%}", str(farm.slots), "{}"]
         with real_faults.injected(farm, lambda node, kind: _failed(Path(folder, f"nodes/{node}"), kind)):
             start = time.monotonic()
             subprocess.run(command, input="\n".join(_commands(night, history, bench)), text=True, cwd=folder, check=True)

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include "base/error_code.h"
+#include "base/profile/stopwatch.h"
 #include "execute/command/starter.h"
 
 namespace tine {
@@ -59,7 +60,10 @@ Result<> Supervisor::Serve(bool may_pause) {
     // All that a dead process sent is in the pipe by now, so what is taken does not depend on timing.
     processes_.Reap();
     const bool is_broken = processes_.bad_status() || processes_.have_all_ended();
-    const bool has_more = processes_.Receive(received_, is_broken ? 0ms : kLongestSleep);
+    const bool has_more = [&] {
+      const PhaseScope phase(Phase::kProgram);
+      return processes_.Receive(received_, is_broken ? 0ms : kLongestSleep);
+    }();
     TRY(messages_.Take(received_));
     if (is_broken && !has_more && !messages_.has_ended()) TRY(ExplainDeath());
   }

@@ -143,16 +143,24 @@ abi::Simulation::Instances* InstancesOf(const abi::ModelClass* model_class) {
   return index < abi::Simulation::kMostClasses ? &__tine_simulation.instances[index] : nullptr;
 }
 
-void NoteInstance(const abi::ModelClass* model_class, const char* model) {
-  abi::Simulation::Instances* instances = InstancesOf(model_class);
-  const auto address = reinterpret_cast<std::uint64_t>(model);
-  if (instances == nullptr || instances->latest == address) return;
-  instances->previous = std::exchange(instances->latest, address);
+void NoteOtherInstance(abi::Simulation::Instances* instances, const char* model) {
+  instances->previous = std::exchange(instances->latest, reinterpret_cast<std::uint64_t>(model));
   if (instances->take_turns != 0) return;
   // One that cannot be remembered may come again unnoticed.
   const char** room = std::ranges::find(evaluated_models, nullptr);
   instances->take_turns = room == evaluated_models.end() || std::ranges::count(evaluated_models, model) != 0;
   if (instances->take_turns == 0) *room = model;
+}
+
+bool IsLatestInstance(const abi::Simulation::Instances* instances, const char* model) {
+  return instances == nullptr || instances->latest == reinterpret_cast<std::uint64_t>(model);
+}
+
+// Whether __tine_ask_time has anything to ask. The linker fills in each address, so this is one branch.
+bool HasOwnTime() {
+  const auto any = [](auto*... functions) { return (reinterpret_cast<std::uintptr_t>(functions) | ...) != 0; };
+  return any(__tine_guarded_vl_time_stamp64, __tine_guarded_sc_time_stamp, vl_time_stamp64, sc_time_stamp,
+             SystemCsTime);
 }
 
 // Whether asking for the bench's own time can neither change the task nor crash it.
@@ -177,9 +185,19 @@ bool IsClockOfBench(const char* context) {
   return std::ranges::count(contexts_with_models, context) == 0 || (context == followed.context && followed.time != 0);
 }
 
+std::uint64_t TimeIn(const char* context) {
+  return *reinterpret_cast<const std::uint64_t*>(context + __tine_offset_of_time);
+}
+
+// Whether FollowContextOf would change nothing but the times.
+bool IsStillFollowed(const char* model, const char* own) {
+  return model == followed_model && own == followed.context && own == last_advanced.context &&
+         own == context_of_model && !has_lost_borrower && TimeIn(own) != 0;
+}
+
 void FollowContextOf(const char* model) {
   const char* own = ContextOf(model);
-  ContextTime now = {own, *reinterpret_cast<const std::uint64_t*>(own + __tine_offset_of_time)};
+  ContextTime now = {own, TimeIn(own)};
   // A bench may leave the model's context at 0, and advance another between evaluations.
   const bool is_same_context = std::exchange(context_of_model, own) == own;
   if (now.time == 0 && last_advanced.context != nullptr && last_advanced.context != own &&
@@ -213,18 +231,13 @@ extern "C" [[gnu::noinline]] void __tine_on_evaluation(const abi::ModelClass* mo
   }
 }
 
-// In a program with no Verilated model, all that happens at one time is one evaluation.
-extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, const char* model) {
-  if (__tine_time >= __tine_watched_from) [[unlikely]]
-    __tine_on_evaluation(model_class, model);
-  if (model_class != nullptr) {
-    NoteInstance(model_class, model);
-  } else if (&__tine_models_end[0] - &__tine_models_begin[0] != 0) {
-    return;
-  }
-  if (__tine_simulation.is_evaluating != 0 && evaluating != model_class) return;
+extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, const char* model);
+
+namespace {
+
+void EnterEvaluation(const abi::ModelClass* model_class, std::uint64_t time) {
   evaluating = model_class;
-  __tine_highest_time = std::max(__tine_highest_time, TimeIfKnown());
+  __tine_highest_time = std::max(__tine_highest_time, time);
   // A checkpoint between these two must not seem to be within the evaluation before.
   ++__tine_simulation.evaluations;
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -232,9 +245,45 @@ extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, con
   __tine_hook_begin();
 }
 
+// In a program with no Verilated model, all that happens at one time is one evaluation.
+[[gnu::noinline]] void BeginAnyEvaluation(const abi::ModelClass* model_class, const char* model) {
+  if (__tine_time >= __tine_watched_from) __tine_on_evaluation(model_class, model);
+  if (model_class != nullptr) {
+    abi::Simulation::Instances* instances = InstancesOf(model_class);
+    if (!IsLatestInstance(instances, model)) NoteOtherInstance(instances, model);
+  } else if (&__tine_models_end[0] - &__tine_models_begin[0] != 0) {
+    return;
+  }
+  if (__tine_simulation.is_evaluating != 0 && evaluating != model_class) return;
+  EnterEvaluation(model_class, TimeIfKnown());
+}
+
+[[gnu::noinline]] void BeginInAnyContext(const abi::ModelClass* model_class, const char* model) {
+  FollowContextOf(model);
+  __tine_evaluation_begins(model_class, model);
+}
+
+}  // namespace
+
+// Most evaluations are of the last model again, and its time is __tine_time: set, or 0 with nobody else to ask. The rest
+// stays out of line, since a small model is evaluated in a few hundred instructions. See journal/simulated-time.md.
+extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, const char* model) {
+  const bool is_usual = __tine_time < __tine_watched_from && model_class != nullptr &&
+                        IsLatestInstance(InstancesOf(model_class), model) &&
+                        (__tine_simulation.is_evaluating | __tine_simulation.has_counted_time) == 0 &&
+                        (__tine_time != 0 || !(IsWatching() || HasOwnTime()));
+  if (!is_usual) [[unlikely]]
+    return BeginAnyEvaluation(model_class, model);
+  EnterEvaluation(model_class, __tine_time);
+}
+
 extern "C" void __tine_evaluation_begins_in_context(const abi::ModelClass* model_class, const char* model) {
-  if (__tine_simulation.is_evaluating == 0 && &__tine_offset_of_time != nullptr && SystemCsTime == nullptr)
-    FollowContextOf(model);
+  if (__tine_simulation.is_evaluating == 0 && &__tine_offset_of_time != nullptr && SystemCsTime == nullptr) {
+    const char* own = ContextOf(model);
+    if (!IsStillFollowed(model, own)) [[unlikely]]
+      return BeginInAnyContext(model_class, model);
+    __tine_time = followed.time = last_advanced.time = TimeIn(own);
+  }
   __tine_evaluation_begins(model_class, model);
 }
 
