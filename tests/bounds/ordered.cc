@@ -1,5 +1,5 @@
 // ordered MODE NAME=MILLIONS...: forks a child for each pair, which does that much work and prints when it started.
-// In mode "guess" the parent gives each its cost.
+// In mode "guess" the parent gives each its cost. In mode "fail" each then fails.
 #include <tine/tine.h>
 
 #include <cstdio>
@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
     volatile std::uint64_t state = 1;
     auto left = static_cast<std::uint64_t>(millions(i) * 1e6);
     for (; left > 0; --left) state = (state * state) + 1;
+    if (std::string_view(argv[1]) == "fail") throw std::runtime_error("broken");
   };
   return tine::fork_each(pairs.size(), run, options).join_all().empty() ? 0 : 1;
 }

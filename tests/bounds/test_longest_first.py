@@ -27,6 +27,13 @@ def test_the_last_run_of_that_name_orders_the_next_by_the_childrens_names(tine, 
     assert start_order(tine, "--slots", "1", "--name", "soc", program, "--", "plain", "c=0", "a=0", "b=0")[0] == "b"
 
 
+def test_a_run_that_fails_only_raises_what_is_expected(tine, program):
+    job = "--slots", "1", "--name", "soc", program, "--"
+    start_order(tine, *job, "plain", "a=0", "b=300", "c=0", "d=0")
+    assert tine("run", "--no-backtrace", *job, "fail", "a=0", "b=0", "c=300", "d=0").code == 1
+    assert set(start_order(tine, *job, "plain", "a=0", "d=0", "b=0", "c=0")[:2]) == {"b", "c"}
+
+
 def test_a_cluster_remembers_across_a_restart(start_cluster, program):
     cluster = start_cluster(1, "--slots", "1")
     assert start_order(cluster, "--name", "soc", program, "--", "plain", "a=0", "b=0", "c=300") == "abc"

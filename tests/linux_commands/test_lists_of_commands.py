@@ -46,6 +46,11 @@ def test_the_environment_is_fixed_but_for_env(tine, folder, monkeypatch):
         "HOME=/", "K=v", "LANG=C.UTF-8", "PATH=/usr/bin", f"PWD={folder}", "S=5", "TZ=UTC0", "USER=tine"], ran
 
 
+def test_a_profile_has_a_commands_time_as_the_programs(tine, folder):
+    ran = run_list(tine, folder, {"t": {}}, command="i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done")
+    assert json.loads(tine.check("profile", ran.result["run"], "--json"))["other_tasks"]["program"] > 0
+
+
 def test_cpus_is_what_it_is_told(tine, folder):
     ran = run_list(tine, folder, {"one": {}, "four": {"cpus": 4}}, command=["nproc"])
     assert (text(ran, "one"), text(ran, "four")) == ("1\n", "4\n"), ran

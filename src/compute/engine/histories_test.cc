@@ -15,8 +15,9 @@ using schedule::Interval;
 
 JobHistory TwoTests() {
   JobHistory history;
-  history.Add({.passed = Indexes(Interval(0, 2)), .notable = {{0, {.time = 10s, .memory_bytes = 7}}, {1, {.time = 2s}}}},
-              {{0, KeyOfChild("long", 0)}, {1, KeyOfChild("short", 1)}});
+  history.Add(
+      {.passed = Indexes(Interval(0, 2)), .notable = {{0, {.time = 10s, .memory_bytes = 7}}, {1, {.time = 2s}}}},
+      {{0, KeyOfChild("long", 0)}, {1, KeyOfChild("short", 1)}});
   return history;
 }
 

@@ -14,7 +14,7 @@ ChildKey KeyOfChild(std::string_view name, std::uint32_t number);
 
 struct JobHistory {
   std::map<ChildKey, schedule::Effort> children;
-  schedule::Effort usual;  // For a child that is not listed.
+  schedule::Effort usual;                         // For a child that is not listed.
   std::map<ChildKey, schedule::Effort> at_least;  // The furthest that each has got since it last passed.
   TINE_FIELDS(children, usual)
   TINE_ADDED_FIELDS(at_least)

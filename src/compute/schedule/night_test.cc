@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "base/error_code.h"
@@ -144,6 +145,19 @@ TEST(LongestFirst, EndlessChildrenThatAreNeverJoinedDoNotHoldUpACheaperOne) {
   };
   cluster.Submit(program, RunTicket(), List().Add(4, 0, 1e6).forecast);
   EXPECT_LT(RunToEnd(cluster), 12);
+}
+
+TEST(LongestFirst, ALeadKnowsHowFarItsUnfinishedChildrenHaveGot) {
+  Simulation cluster(1, 3, 1);
+  const Job& job = List().Add(1, 2, 0).Add(3, 1000, 0).Submit(cluster);
+  cluster.RunFor(30s);
+  Efforts efforts;
+  cluster.node(job.ticket.lead).Tell([&](Scheduler& scheduler) {
+    efforts = scheduler.efforts(job.ticket.run, job.ticket.epoch);
+  });
+  EXPECT_EQ(efforts.passed, Indexes(Interval(0, 1)));
+  EXPECT_EQ(efforts.cut_short.size(), 3);
+  for (const auto& [number, effort] : efforts.cut_short) EXPECT_NEAR(Seconds(effort.time), 28, 2.5) << number;
 }
 
 TEST(PlacingByMemory, LargeTestsWaitForTheNodeThatFitsThemAndTakeTurns) {
@@ -321,16 +335,18 @@ TEST(LongestFirst, ItDoesSoAtALevelWithoutPreemption) {
   }
 }
 
-// Closer to `make real-night`: it has jobs of short tasks in two rounds, checkpoints that are as rare, and all three
+// Closer to `make whole-night`: it has jobs of short tasks in two rounds, checkpoints that are as rare, and all three
 // kinds of fault.
 class FullNight {
  public:
   FullNight(std::uint64_t seed, bool has_history, Duration checkpoint_interval) : random_(seed), cluster_(seed, 16, 2) {
     cluster_.ShareCores();
+    cluster_.SaveResults();
     cluster_.SetCheckpointInterval(checkpoint_interval);
     for (List& list : DrawNight(random_)) {
       for (const double seconds : list.seconds) work_s_ += seconds;
-      if (!has_history) list.forecast = {};
+      // As for a real list, whose tests have names.
+      if (!has_history) std::ranges::fill(list.forecast.children, Effort());
       jobs_.push_back(&list.Submit(cluster_, DrawTicket()));
       if (jobs_.size() % 3 == 0) SubmitRounds(jobs_.size() == 30 ? 1000 : 100);
       cluster_.RunFor(50ms);
@@ -361,6 +377,9 @@ class FullNight {
     for (std::vector<double>& some : errors) std::ranges::sort(some);
     double computed_s = 0;
     for (const Job* job : jobs_) computed_s += Seconds(job->computed);
+    const int resumed =
+        std::accumulate(jobs_.begin(), jobs_.end(), 0, [](int sum, auto* job) { return sum + job->resumed; });
+    fmt::print(stderr, "resumed {} ", resumed);
     fmt::print(stderr, "efficiency {:.3f} median {:.0f} repeated {:.4f} job_off_by {:.2f} night_off_by {:.2f}\n",
                work_s_ / 32 / Seconds(end), Seconds(jobs_[jobs_.size() / 2]->ended_at), (computed_s / work_s_) - 1,
                std::exp(errors[0].at(errors[0].size() / 2)), std::exp(errors[1].at(errors[1].size() / 2)));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory/account.h"
+#include "data/store/huge_pages.h"
 #include "execute/program/clues.h"
 #include "execute/program/scan.h"
 #include "execute/program/stamp.h"
@@ -194,7 +195,12 @@ Result<> Program::BuildImage(std::optional<Scan>& scan, const std::stop_token& s
   image_charge_.Resize(size_bytes);
   const Fd writable = TRY(Fd::InMemory("tine-program", size_bytes));
   image_ = TRY(writable.ReopenReadOnly());
-  image_bytes_ = TRY(Mapping::Of(writable, size_bytes));
+  image_bytes_ = TRY(Mapping::Aligned(writable, size_bytes, HugePages::kBytes));
+  // A model runs through all its code in each cycle. The first huge page has only constants and libraries, so it is not
+  // worth asking for alone. See journal/whole-night.md.
+  if (const std::uint64_t pages = size_bytes / HugePages::kBytes; pages > 1) {
+    HugePages().TryFill(image_bytes_.bytes().first(pages * HugePages::kBytes));
+  }
 
   const ElfFile::Section* traps = elf_.FindSection(kTrapsSection);
   const bool must_scan = traps == nullptr && !scan;
