@@ -200,6 +200,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Measurements up to 0.4.0](measurements.md)
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
+- [The whole night](whole-night.md)
 - [A failed test's page](test-page.md)
 - [Naming a failure's cause by trials](why.md)
 - [What a task that forks costs](trees.md)

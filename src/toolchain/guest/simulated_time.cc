@@ -269,7 +269,7 @@ void EnterEvaluation(const abi::ModelClass* model_class, std::uint64_t time) {
 
 // Most evaluations are of the last model again, and its time is __tine_time: set, or 0 with nobody else to ask. The
 // rest stays out of line, since a small model is evaluated in a few hundred instructions. See
-// journal/simulated-time.md.
+// journal/whole-night.md.
 extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, const char* model) {
   const bool is_usual = __tine_time < __tine_watched_from && model_class != nullptr &&
                         IsLatestInstance(InstancesOf(model_class), model) &&
