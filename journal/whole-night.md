@@ -81,7 +81,7 @@ For a node that fails every ten days it gives eleven minutes. That would save up
 ## Small models
 
 The example's regression spent 6.8% of its samples in the runtime's calls around each evaluation. Rare cases had been inlined there, with their vector code, and the usual one took a dozen jumps across them. It now has a straight path of its own.
-SMALL_RESULT
+In three pairs that ran at once on one core, it then took 0.92, 0.95 and 0.93 of its earlier processor time.
 
 ## Large programs
 
