@@ -65,7 +65,7 @@ class Accounts:
         self._down.pop()
 
     def describe(self, tests_s: float, forking_s: float) -> str:
-        """For when all nodes are up again, and only once. Transient nodes have no metrics, so their traffic and checkpoints are not told apart."""
+        """For when all nodes are up again, and only once. Transient nodes have no metrics, so their traffic is left out."""
         for node in self._cluster.nodes():
             self._read_metrics(node["id"])
         used = {kind: spent_s - self._before[kind] for kind, spent_s in self._sums().items()}

@@ -141,7 +141,8 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     parts = [part for part in PARTS if part not in options.without]
     transient = options.nodes // 4 if "transient" in parts else 0
-    farm = real_faults.Farm(options.nodes, options.slots, transient, options.faults, 0.8 * real_jobs.LONGEST_S * options.scale, options.seed)
+    once_at_s = 0.8 * real_jobs.LONGEST_S * options.scale
+    farm = real_faults.Farm(options.nodes, options.slots, transient, options.faults, once_at_s, options.seed)
     people = real_people.People(pollers=options.nodes if "pollers" in parts else 0, has_urgent_jobs="urgent" in parts)
     tine_build = {None: "tine", True: "tine-skip", False: "tine-no-skip"}[options.skip]
 
