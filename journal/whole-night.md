@@ -31,7 +31,8 @@ Each of Tine's nights now first runs the peer on the same tests, so both nights 
 ## The tail, with history
 
 The simulated night of [where-the-cores-go.md](where-the-cores-go.md) gave a mean of 0.923 over twelve seeds, with nights of 0.77, 0.87 and 0.88. **A wrong guess:** that long tests were preempted again and again, since one had ten starts.
-That simulation had no packs, so a lost lead ran finished tests again. With them, all but one night are within 0.02 of the 0.969 that the faults allow. In that one a job of rounds ends last, which was not traced.
+That simulation had no packs, so a lost lead ran finished tests again. With them, all but one night are within 0.02 of the 0.969 that the faults allow. In that one, [a round was kept on one node](bugs/B842-a-small-loss-keeps-a-round-at-home.md) while 30 slots idled.
+With that mended it has 0.957, from 0.876. The table is from before.
 
 | Twelve seeds; [the patch](whole-night.patch) | Mean efficiency | Worst | Resumptions |
 |---|---|---|---|

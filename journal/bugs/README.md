@@ -379,6 +379,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
 | [B840](B840-a-broken-night-spoils-the-order.md) | A broken or cancelled night spoils the next night's order | fixed |
 | [B841](B841-a-commands-time-counts-as-stalled.md) | `tine profile` counts a command's time as stalled | fixed |
+| [B842](B842-a-small-loss-keeps-a-round-at-home.md) | A loss of a hundredth in one round keeps all of the next on one node | fixed |
 | [B900](B900-ci-servers-cannot-read-the-junit.md) | CI servers cannot read the JUnit report | fixed |
 | [B901](B901-all-timeouts-are-one-group.md) | All of a night's timeouts are one group | fixed |
 | [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |

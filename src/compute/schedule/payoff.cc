@@ -27,7 +27,9 @@ void Payoff::Follow(const Payoff& earlier, std::uint64_t data_bytes) {
     // It has outgrown the owner, and done well elsewhere.
     if (debt_ == 0s) keep_for_ = 0s;
   }
-  if (debt_ > kLeastDebt + TimeToMove(data_bytes)) keep_for_ = kStayPerDebt * std::exchange(debt_, 0s);
+  // Uneven children, a fault or other runs add a little to any round. The next would pay for that with all its length.
+  const Duration forgiven = kLeastDebt + TimeToMove(data_bytes) + took / kWorkPerLoss;
+  if (debt_ > forgiven) keep_for_ = kStayPerDebt * std::exchange(debt_, 0s);
   // A round that takes much longer than the last is another matter, or lacks slots here.
   if (keep_for_ > 0s) kept_until_ = opened_ + 2 * std::max(alone, std::min(took, 2 * alone)) + kLeastDebt;
 }

@@ -161,5 +161,18 @@ TEST(Placement, ARoundThatWaitedForOtherJobsDoesNotKeepTheNextAtHome) {
   EXPECT_LT(Seconds(job.ended_at), 25);  // Both jobs have work for 22.5 s, and a round on one node takes 10.
 }
 
+// The first round has hardly any slots but its owner's, and one of those idles during its last child.
+TEST(Placement, ALongRoundThatLostALittleDoesNotKeepTheNextAtHome) {
+  Simulation cluster(1, 4, 2);
+  const auto child = [](std::uint32_t round, std::uint32_t index) -> Script {
+    return {{.kind = Op::kCompute, .amount = round == 0 && index == 199 ? 8000U : 200U}};
+  };
+  const Job& job = cluster.Submit(Loop(2, 200, child), {.lead = kLead});
+  cluster.RunFor(300ms);
+  cluster.Submit(FlatProgram(6, 20'000), {.lead = NodeId{1}, .priority = 1});
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.AllEnded(); }, 1000s));
+  EXPECT_LT(Seconds(job.ended_at), 35);  // The first takes 27 s. The second takes 5 on all nodes, and 20 on one.
+}
+
 }  // namespace
 }  // namespace tine::schedule::testing
