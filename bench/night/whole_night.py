@@ -13,7 +13,8 @@ A core is useful while it runs a job's own code, in the attempt that counts. Tha
 speed does not come into it. Efficiency is the same share, but credits Tine with no more than the native runs took.
 
 What stands in: nodes are processes of this host; a night has minutes, not hours; all lists have one small chip; the steps around
-it only write and sum files; and the peer runs the storm, the tree and the table on threads, which may use all of the host.
+it only write and sum files; and the peer runs the storm, the tree and the table on threads, which may use all of the host. It cannot
+split a data-heavy job, which takes about a minute at any scale. So below a scale of about 0.25 its times mean little.
 """
 
 import argparse
