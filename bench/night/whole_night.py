@@ -11,6 +11,7 @@ A step first takes those that it needs. So every verdict, log and checksum of Ti
 
 A core is useful while it runs a job's own code, in the attempt that counts. That is measured within the same night, so the host's
 speed does not come into it. Efficiency is the same share, but credits Tine with no more than the native runs took.
+Both mean little unless the host has one core for each slot, and nothing else to do.
 
 What stands in: nodes are processes of this host; a night has minutes, not hours; all lists have one small chip; the steps around
 it only write and sum files; and the peer runs the storm, the tree and the table on threads, which may use all of the host. It cannot
