@@ -40,6 +40,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 
 - [A list of tests inside a run](lists.md)
 - [A test's timeout](timeouts.md)
+- [Reading, debugging and cancelling a running test](live-tests.md)
 - [Seeing simulated time](simulated-time.md)
 - [One boot for all tests](branching.md)
 - [Summing coverage](coverage.md)
@@ -88,6 +89,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Scheduling: owners lend, idle nodes pull](scheduling.md)
 - [Placement: children run where their data is](placement.md)
 - [Scouting: run a child for a moment, to see where its data is](scouting.md)
+- [Memory is kept and cleared, not thrown away](kept-memory.md)
+- [Ranges: why blobs are still asked for one by one](ranges.md)
 - [Fair share, priorities, and starting at once](fair-share.md)
 - [Finding blobs: ask down the fork tree](finding-blobs.md)
 - [Fetching over real links](fetching.md)

@@ -939,11 +939,19 @@ These two are no fault tests, and have had no second reader:
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `rerun` and `why` too | The page offers them now. Each must give its documented exit code and its words. The test showed that the page offered a rerun of a test that had not ended, and `why` while the run went on; it no longer does |
 | The flow `terminal.py` restores SIGINT's default action in its child | The native run, which is the oracle, hung whenever the suite ran in the background, which ignores that signal. Our first guess, a race with the shell's `exec`, was wrong |
 
+## Relays, and dialling back
+
+| Test | Change |
+|---|---|
+| `JobQueue.SlotsAreFilledAgainAfterAnyFaultOfAnyNode` | Its body is now a function, which a second test calls with more nodes. Its seeds, sizes and limits are the same |
+| `test_one_that_nobody_can_dial_says_so` | No longer expected to fail (H682) |
+
 `tine debug` now [opens a command](gdb-on-commands.md), on purpose. These are no fault tests:
 
 | Change | Why |
 |---|---|
 | `test_looking_inside_a_command_is_refused_by_name` and the test of failed steps no longer expect `debug` to be refused | `test_gdb_on_commands.py` opens both. `peek`, `blame` and `wave` are still refused |
+| `test_reports_offer_gdb_for_a_bench_and_not_for_a_command` is now `..._for_a_command_as_for_a_bench` | Each report must offer `tine debug` for both. The page's `verb` is gone |
 
 ## Release 0.7.0: JUnit that CI servers read
 
@@ -954,3 +962,10 @@ None is a fault test. Each follows a change that was made on purpose; see [junit
 | Two tests in `test_reports_of_tests.py` read `new` from each case's text, and read it from a property | The schema forbids properties in a case. They demand the same values, in the same order |
 | `test_the_command_in_a_junit_report_names_the_cluster` takes the command from the last line of the failure's text, and took the whole text | The reason now comes before it |
 | `test_a_junit_report_may_be_larger_than_memory` demands both ends of each of 50 texts, and 27 to 30 MB in all. It demanded all 50 MB | The file is now under 30 MB. The workload and the bound on memory are the same, but the report alone no longer nears that bound |
+
+With [running tests that can be read](live-tests.md):
+
+| Change | Why |
+|---|---|
+| `test_an_ended_tests_text_can_be_read_while_others_run` expects the running test's text, in place of the refusal "has not ended" | That is the new behaviour. The refusal of a test that does not exist is as it was |
+| `test_only_commands_that_work_in_any_terminal_are_offered` expects `debug` for a failed test while its run goes on, and `debug`, `cancel` and `logs --follow` for a running one, where it expected nothing | Those now work. Each is still pasted and must succeed; the running test's are tried on a second run, since the cancel ends it |
