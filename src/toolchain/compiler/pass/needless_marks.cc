@@ -11,6 +11,7 @@
 
 #include "abi/marked_places.h"
 #include "toolchain/compiler/pass/copied_function.h"
+#include "toolchain/compiler/pass/long_functions.h"
 #include "toolchain/compiler/pass/mark_checks.h"
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/second_body.h"
@@ -162,7 +163,7 @@ void SkipNeedlessMarks(llvm::Module& module) {
   const Forks forks(module);
   for (llvm::Function& function : module) {
     if (function.isDeclarationForLinker() || function.hasOptNone() || function.hasFnAttribute(llvm::Attribute::Cold) ||
-        !CanHaveSecondBody(function)) {
+        !CanHaveSecondBody(function) || IsMostlyCalls(function)) {
       continue;
     }
     llvm::EliminateUnreachableBlocks(function);
