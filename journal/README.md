@@ -13,6 +13,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The compiler driver](compiler-driver.md)
 - [Marks](marks.md)
 - [No marks where nothing is kept](two-bodies.md)
+- [Long functions: building UVM](long-functions.md)
 - [Ticks](ticks.md)
 - [Skipping idle logic](skipping.md)
 - [Signals and limits between whole operations](whole-operations.md)
@@ -89,6 +90,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Scheduling: owners lend, idle nodes pull](scheduling.md)
 - [Placement: children run where their data is](placement.md)
 - [Scouting: run a child for a moment, to see where its data is](scouting.md)
+- [Memory is kept and cleared, not thrown away](kept-memory.md)
+- [Ranges: why blobs are still asked for one by one](ranges.md)
 - [Fair share, priorities, and starting at once](fair-share.md)
 - [Finding blobs: ask down the fork tree](finding-blobs.md)
 - [Fetching over real links](fetching.md)
@@ -201,6 +204,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Measurements up to 0.4.0](measurements.md)
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
+- [The whole night](whole-night.md)
 - [A failed test's page](test-page.md)
 - [Naming a failure's cause by trials](why.md)
 - [What a task that forks costs](trees.md)

@@ -322,6 +322,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H730](H730-sound-tests-given-up-for-the-spill-of-ended-ones.md) | Sound tests are given up for the spill of those that have ended | fixed |
 | [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) | A loop of joins outlasts its `timeout` thousands of times over | fixed |
 | [H771](H771-a-long-heartbeat-hides-an-overrun.md) | A long `TINE_HEARTBEAT_US` hides an overrun | fixed |
+| [H860](H860-private-pages-uncharged-too-soon.md) | A node passes its `--memory` while private pages move to slabs | fixed |
 | [H920](H920-a-tools-libraries-in-lib64.md) | A tool whose libraries were in `lib64` could not start | fixed |
 | [H940](H940-two-histories-give-way-to-each-other.md) | After `recover` on an empty disk, two histories of etcd gave way to each other | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
@@ -378,11 +379,18 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B731](B731-only-the-first-test-given-up-is-named.md) | Only the first test that is given up is named | fixed |
 | [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
 | [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
+| [B820](B820-an-exception-leaks-a-chunks-temporaries.md) | Under `-ftine-skip`, an exception through a model leaked its temporaries | fixed |
+| [B840](B840-a-broken-night-spoils-the-order.md) | A broken or cancelled night spoils the next night's order | fixed |
+| [B841](B841-a-commands-time-counts-as-stalled.md) | `tine profile` counts a command's time as stalled | fixed |
+| [B842](B842-a-small-loss-keeps-a-round-at-home.md) | A loss of a hundredth in one round keeps all of the next on one node | fixed |
 | [B900](B900-ci-servers-cannot-read-the-junit.md) | CI servers cannot read the JUnit report | fixed |
 | [B901](B901-all-timeouts-are-one-group.md) | All of a night's timeouts are one group | fixed |
 | [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |
 | [B903](B903-the-page-hides-what-was-sought.md) | The page hides the test or the error that was sought | fixed |
 | [B904](B904-a-hierarchical-build-has-no-waveform.md) | A hierarchical build has no waveform | fixed |
+| [B905](B905-an-unchanged-image-fails-its-expect.md) | A test that expects its image to be unchanged fails | fixed |
+| [B906](B906-an-image-comes-back-over-an-output.md) | An image comes back over the output that replaced it | fixed |
+| [B907](B907-the-bundle-has-no-pretty-printers.md) | The bundle's `tine debug` needs Debian's pretty-printers | fixed |
 | [B921](B921-a-home-on-nfs-served-one-host.md) | With a home folder on NFS, Tine worked on one host only | fixed |
 | [B922](B922-remedies-that-could-not-help.md) | Three remedies could not help | fixed |
 | [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |

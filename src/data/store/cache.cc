@@ -1,13 +1,13 @@
 #include "data/store/cache.h"
 
-#include <immintrin.h>
-
 #include <algorithm>
 #include <deque>
 #include <unordered_map>
 
+#include "data/store/arena_pool.h"
 #include "data/store/eviction_order.h"
 #include "data/store/spool.h"
+#include "data/store/streaming.h"
 
 namespace tine {
 namespace {
@@ -23,17 +23,6 @@ constexpr std::size_t kRetiredBlobsSpared = 1024;
 
 Frame FrameOf(const std::shared_ptr<Body>& body, const Hash& key) {
   return {Blob(body->bytes(), std::make_shared<const Body::Pin>(body)), body->arena_offset(), key};
-}
-
-// A frame is not in the processor's cache. Ordinary stores would first read each line of it, and push out the slots of
-// the task that is filling them. This takes less than half as long: see journal/bulk-data.md.
-void StreamInto(Body& frame, ByteView bytes) {
-  std::uint8_t* const to = frame.bytes().data();
-  for (std::size_t at = 0; at < kFrameBytes; at += sizeof(__m256i)) {
-    _mm256_stream_si256(reinterpret_cast<__m256i*>(to + at),
-                        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&bytes[at])));
-  }
-  _mm_sfence();
 }
 
 // Hashes, oldest first. Thread-safe.
@@ -100,6 +89,7 @@ struct Cache::State {
 
   MemoryBudget budget;
   cache::EvictionOrder order{budget};
+  ArenaPool arenas{budget, order.spares()};
   std::filesystem::path spill_folder;
 };
 
@@ -150,7 +140,7 @@ struct RunCache::State {
   Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made, Position position) {
     DropRetired(bytes.size());
     const std::shared_ptr<Body> fresh = TRY(Body::Create(bytes.size(), shelf->arena, position));
-    fresh->is_frame() ? StreamInto(*fresh, bytes) : void(std::ranges::copy(bytes, fresh->bytes().begin()));
+    fresh->is_frame() ? StreamInto(fresh->bytes(), bytes) : void(std::ranges::copy(bytes, fresh->bytes().begin()));
     std::shared_ptr<Body> body = Admit(hash, fresh, made);
     TRY(order.Trim());
     return body;
@@ -296,9 +286,11 @@ Cache::Cache(std::uint64_t budget_bytes, std::filesystem::path spill_folder)
 
 Cache::~Cache() { state_->budget.Stop(); }
 
+void Cache::KeepMemoryFor(std::chrono::milliseconds time) { state_->arenas.set_keeping_time(time); }
+
 Result<std::unique_ptr<RunCache>> Cache::OpenRun(RunId run) {
   auto shelf = std::make_shared<cache::Shelf>();
-  shelf->arena = TRY(Arena::Create(state_->budget));
+  shelf->arena = TRY(state_->arenas.Open());
   shelf->spill = TRY(SpillFile::Create(state_->spill_folder));
   return std::unique_ptr<RunCache>(
       new RunCache(std::make_unique<RunCache::State>(state_->order, std::move(shelf), run)));
@@ -465,5 +457,7 @@ bool RunCache::ChargeForStrays() { return state_->shelf->arena->ChargeForStrays(
 const Fd& RunCache::arena() const { return state_->shelf->arena->read_only_file(); }
 
 Account& RunCache::account() const { return state_->account; }
+
+Spares& RunCache::spares() const { return state_->order.spares(); }
 
 }  // namespace tine

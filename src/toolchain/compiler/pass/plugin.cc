@@ -14,6 +14,7 @@
 #include "toolchain/compiler/pass/idle_plusargs.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
+#include "toolchain/compiler/pass/long_functions.h"
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/model_functions.h"
 #include "toolchain/compiler/pass/narrow_loads.h"
@@ -36,9 +37,9 @@ namespace {
 
 llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
 llvm::cl::opt<bool> with_skipping("tine-skip", llvm::cl::desc("Skip a model's idle logic"));
+llvm::cl::opt<bool> skip_any_size("tine-skip-any-size", llvm::cl::desc("Even that of a small model"));
 llvm::cl::opt<std::string> skip_obstacle("tine-skip-obstacle", llvm::cl::desc("Why that is off, against the wish"));
-llvm::cl::opt<unsigned> audit_period("tine-skip-audit", llvm::cl::desc("Audit one evaluation of this many"),
-                                     llvm::cl::init(2039));
+llvm::cl::opt<unsigned> audit_period("tine-skip-audit", llvm::cl::desc("Audit one evaluation of this many"));
 
 // Runs before inlining, while functions still have their names.
 struct PreparePass : llvm::PassInfoMixin<PreparePass> {
@@ -54,6 +55,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     ReportSimulatedTime(module);
     GuardTimeStamps(module);
     ReportCountedErrors(module);
+    for (llvm::Function& function : module) PrepareIfLong(function);
     FavourSpeedInSimulator(module);
     for (llvm::Function& function : module) {
       DeclareSignalsReadable(function);
@@ -74,7 +76,10 @@ struct SkipPass : llvm::PassInfoMixin<SkipPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     SkipIdleLogic(module, analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager(),
-                  {.is_on = with_skipping, .obstacle = skip_obstacle, .audit_period = audit_period});
+                  {.is_on = with_skipping,
+                   .is_asked_for = skip_any_size,
+                   .obstacle = skip_obstacle,
+                   .audit_period = audit_period});
     return llvm::PreservedAnalyses::none();
   }
 };
@@ -114,6 +119,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
       RedirectLibraryCalls(module);
     }
     AddTicks(module, ticks);
+    for (llvm::Function& function : module) ForgetInlinedLibraryVariables(function);
     if (with_marks) SkipNeedlessMarks(module);
     for (llvm::Function& function : module) KeepLoadsNarrow(function);
     VouchForCode(module);
