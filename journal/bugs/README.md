@@ -86,6 +86,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md) | A kill loses a local run's saved tasks while its answer is taking their room | fixed |
 | [L680](L680-two-rounds-clear-four-laggards.md) | Two rounds of reports could clear a quorum of members that lack a commit | fixed |
 | [L681](L681-a-promoted-learner-hides-its-log.md) | A member that had just been promoted hid its log after a power cut | fixed |
+| [L970](L970-a-stopped-test-can-keep-less-than-was-shown.md) | A stopped test can keep less text than was shown of it | open |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -383,11 +384,18 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B811](B811-a-commands-core-file-is-broken.md) | `gcore` on a command says that it saved a core file, which no gdb can read | fixed |
 | [B813](B813-gdb-misses-an-error-line.md) | `debug --end` passes over an error line that was written at an offset | fixed |
 | [B814](B814-gdbs-copies-stay.md) | The copies of a command's files outlast a closed terminal | fixed |
+| [B820](B820-an-exception-leaks-a-chunks-temporaries.md) | Under `-ftine-skip`, an exception through a model leaked its temporaries | fixed |
+| [B840](B840-a-broken-night-spoils-the-order.md) | A broken or cancelled night spoils the next night's order | fixed |
+| [B841](B841-a-commands-time-counts-as-stalled.md) | `tine profile` counts a command's time as stalled | fixed |
+| [B842](B842-a-small-loss-keeps-a-round-at-home.md) | A loss of a hundredth in one round keeps all of the next on one node | fixed |
 | [B900](B900-ci-servers-cannot-read-the-junit.md) | CI servers cannot read the JUnit report | fixed |
 | [B901](B901-all-timeouts-are-one-group.md) | All of a night's timeouts are one group | fixed |
 | [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |
 | [B903](B903-the-page-hides-what-was-sought.md) | The page hides the test or the error that was sought | fixed |
 | [B904](B904-a-hierarchical-build-has-no-waveform.md) | A hierarchical build has no waveform | fixed |
+| [B905](B905-an-unchanged-image-fails-its-expect.md) | A test that expects its image to be unchanged fails | fixed |
+| [B906](B906-an-image-comes-back-over-an-output.md) | An image comes back over the output that replaced it | fixed |
+| [B907](B907-the-bundle-has-no-pretty-printers.md) | The bundle's `tine debug` needs Debian's pretty-printers | fixed |
 | [B921](B921-a-home-on-nfs-served-one-host.md) | With a home folder on NFS, Tine worked on one host only | fixed |
 | [B922](B922-remedies-that-could-not-help.md) | Three remedies could not help | fixed |
 | [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |

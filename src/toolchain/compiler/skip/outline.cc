@@ -1,9 +1,11 @@
 #include "toolchain/compiler/skip/outline.h"
 
-#include <llvm/IR/DIBuilder.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
+
+#include "toolchain/compiler/pass/copied_function.h"
+#include "toolchain/compiler/skip/cleanups.h"
 
 namespace tine::skip {
 namespace {
@@ -26,8 +28,7 @@ class Outliner {
     const llvm::AttributeList attributes = whole.getAttributes();
     chunk_->setAttributes(
         llvm::AttributeList::get(whole.getContext(), attributes.getFnAttrs(), {}, {attributes.getParamAttrs(0), {}}));
-    chunk_->removeFnAttr(llvm::Attribute::InlineHint);
-    chunk_->addFnAttr(llvm::Attribute::NoInline);
+    if (whole.hasPersonalityFn()) chunk_->setPersonalityFn(whole.getPersonalityFn());
     chunk_->addFnAttr(kChunkAttribute);
     builder_.SetInsertPoint(NewBlock());
     events_ = builder_.CreateAlloca(builder_.getInt32Ty());
@@ -46,13 +47,14 @@ class Outliner {
     // Or a load of a local could not be moved out of a branch, as it can in the whole function.
     if (shared_.kept.size_bytes != 0) chunk_->addDereferenceableParamAttr(1, shared_.kept.size_bytes);
     chunk_->addParamAttr(
-        1, llvm::Attribute::getWithAlignment(whole_.getContext(), llvm::Align(abi::skip::BlockLayout::kAlignment)));
+        1, llvm::Attribute::getWithAlignment(whole_.getContext(), llvm::Align(abi::skip::kLocalsAlignment)));
     for (Instruction& instruction : llvm::instructions(*chunk_)) {
       for (llvm::Use& operand : instruction.operands()) {
         if (Value* own = OwnVersionOf(operand); own != operand) operand.set(own);
       }
     }
-    MoveLines();
+    GiveOwnLines(*chunk_, *whole_.getSubprogram());
+    RestoreCleanups(*chunk_);
     return chunk_;
   }
 
@@ -100,7 +102,7 @@ class Outliner {
   }
 
   void ReportEvents(const Effects& effects) {
-    const auto report = [&](Instruction* before, abi::skip::Event event, llvm::StoreInst* if_changes = nullptr) {
+    const auto report = [&](Instruction* before, std::uint32_t event, llvm::StoreInst* if_changes = nullptr) {
       llvm::IRBuilder<> builder(before);
       Value* bit = builder.getInt32(event);
       if (if_changes != nullptr && if_changes->getValueOperand()->getType()->isIntegerTy()) {
@@ -111,7 +113,9 @@ class Outliner {
       }
       builder.CreateStore(builder.CreateOr(builder.CreateLoad(builder.getInt32Ty(), events_), bit), events_);
     };
-    for (Instruction* one : effects.reaching) report(one, abi::skip::kReachedOutside);
+    const std::uint32_t reach =
+        abi::skip::kReachedOutside | (effects.reach == Reach::kAnything ? abi::skip::kCalledOut : 0);
+    for (Instruction* one : effects.reaching) report(one, reach);
     for (Instruction* one : effects.memory_uses) report(one, abi::skip::kUsedMemory);
     // A variable of the chunk's own has no earlier value.
     const auto lasts = [&](CellId id) {
@@ -143,27 +147,6 @@ class Outliner {
     return own_[source] = copy;
   }
 
-  void MoveLines() {
-    llvm::DISubprogram* old = whole_.getSubprogram();
-    llvm::DIBuilder debug(*whole_.getParent(), /*AllowUnresolved=*/false, old->getUnit());
-    llvm::DISubprogram* own = debug.createFunction(old->getScope(), old->getName(), chunk_->getName(), old->getFile(),
-                                                   old->getLine(), old->getType(), old->getScopeLine(), old->getFlags(),
-                                                   old->getSPFlags() | llvm::DISubprogram::SPFlagLocalToUnit);
-    chunk_->setSubprogram(own);
-    for (Instruction& instruction : llvm::instructions(*chunk_)) {
-      instruction.setMetadata(llvm::LLVMContext::MD_loop, nullptr);
-      const llvm::DILocation* place = instruction.getDebugLoc();
-      if (place == nullptr) continue;
-      while (place->getInlinedAt() != nullptr) place = place->getInlinedAt();
-      instruction.setDebugLoc(llvm::DILocation::get(whole_.getContext(), place->getLine(), place->getColumn(), own));
-    }
-    llvm::DILocalVariable* self = debug.createParameterVariable(own, "vlSelf", 1, old->getFile(), old->getLine(),
-                                                                old->getType()->getTypeArray()[1], true);
-    debug.insertDbgValueIntrinsic(chunk_->getArg(0), self, debug.createExpression(),
-                                  llvm::DILocation::get(whole_.getContext(), old->getLine(), 0, own), start_);
-    debug.finalizeSubprogram(own);
-  }
-
   llvm::Function& whole_;
   const Cells& cells_;
   const SharedLocals& shared_;
@@ -182,10 +165,6 @@ llvm::Function* Outline(llvm::Function& whole, const Chunk& chunk, std::size_t n
   return Outliner(whole, number, cells, shared).Make(chunk);
 }
 
-bool IsChunk(const llvm::Function& function) {
-  // The optimiser drops arguments that are not used.
-  return function.hasFnAttribute(kChunkAttribute) && !function.arg_empty() &&
-         function.getArg(0)->getType()->isPointerTy();
-}
+bool IsChunk(const llvm::Function& function) { return function.hasFnAttribute(kChunkAttribute); }
 
 }  // namespace tine::skip
