@@ -953,6 +953,8 @@ These two are no fault tests, and have had no second reader:
 | `test_looking_inside_a_command_is_refused_by_name` and the test of failed steps no longer expect `debug` to be refused | `test_gdb_on_commands.py` opens both. `peek`, `blame` and `wave` are still refused |
 | `test_reports_offer_gdb_for_a_bench_and_not_for_a_command` is now `..._for_a_command_as_for_a_bench` | Each report must offer `tine debug` for both. The page's `verb` is gone |
 
+A second reader found all three as strict as before. Each refusal that went has a test that opens that case, and the others keep their exit codes and words.
+
 ## Release 0.7.0: JUnit that CI servers read
 
 None is a fault test. Each follows a change that was made on purpose; see [junit.md](junit.md).
@@ -963,9 +965,27 @@ None is a fault test. Each follows a change that was made on purpose; see [junit
 | `test_the_command_in_a_junit_report_names_the_cluster` takes the command from the last line of the failure's text, and took the whole text | The reason now comes before it |
 | `test_a_junit_report_may_be_larger_than_memory` demands both ends of each of 50 texts, and 27 to 30 MB in all. It demanded all 50 MB | The file is now under 30 MB. The workload and the bound on memory are the same, but the report alone no longer nears that bound |
 
+A second reader found the first two changes as strict as before. **The third was weaker, and has been mended**: a writer that held the whole report would have passed.
+The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB. That edit has had no reader but its author.
+The same reader found the changes to the page's offered commands, to `terminal.py` and to the refusals of `debug` right, and no weaker.
+
+## The runtime calls a model's chunks
+
+None is a fault test. See [skipping.md](skipping.md).
+
+| Change | Why |
+|---|---|
+| The six planted bugs of `test_random_chips.py` are in `planted.cpp`, and lie about a function's description | They wrapped `before` and `after`, which are gone. Five are the same bugs. In place of each chunk's first reader, a third of all reads is now left out. The comparison must catch all six, and the audit three, as before |
+
 With [running tests that can be read](live-tests.md):
 
 | Change | Why |
 |---|---|
 | `test_an_ended_tests_text_can_be_read_while_others_run` expects the running test's text, in place of the refusal "has not ended" | That is the new behaviour. The refusal of a test that does not exist is as it was |
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `debug` for a failed test while its run goes on, and `debug`, `cancel` and `logs --follow` for a running one, where it expected nothing | Those now work. Each is still pasted and must succeed; the running test's are tried on a second run, since the cancel ends it |
+
+## What a replay of one task may leave out
+
+| Change | Why it is as strict |
+|---|---|
+| The outside judge's P44 accepts "not compared" only for an append or a conflict that its model has. Its P10, P35 and P37 no longer take just those replies for a denial | P44 accepted any omission. The others failed on the exit code 2 that replay.md promises. See [the runs](promise-runs.md#commands-steps-transient-nodes-and-the-tools-of-a-night) |
