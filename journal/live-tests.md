@@ -14,7 +14,7 @@ A test's text left its node only with its result, and a result must be a pure fu
 | Workers send all text to the lead as it comes | A million logs would pass through one node, though nobody reads them |
 | Workers write it to their disks, and a reader finds it there | Every test pays, and the outbox holds the last lines for as long as a test hangs |
 | Replay the test on the reader's host | It takes as long as the test has run |
-| **The reader asks the lead, which asks the node that has the loan** | Built. No state is kept anywhere but in the reader, which has an offset for each log |
+| **The reader asks the lead, which asks the node that has the loan** | Built. The reader has an offset for each log, and the lead [saves what it shows](#what-was-shown) |
 
 The attempt's own thread answers, at the test's next stop, as it does for a checkpoint. It reads the outbox without emptying it, since that would make the task's memory depend on timing.
 A test that nobody looks at pays one load of a flag at each stop.
@@ -49,6 +49,25 @@ To cancel each of the remaining tests instead would give an answer, at one logge
 ## What a stopped test leaves
 
 Before an abort or a cancel, the lead takes a parting look. A command's files are in its kernel until it ends, so for that look it is ended as by a timeout. Its text is sent first, in case the files take too long.
+
+## What was shown
+
+The parting look is of the present attempt, which may be behind, or may not exist ([L970](bugs/L970-a-stopped-test-can-keep-less-than-was-shown.md)). These options were weighed by reading.
+
+| Option | Why, or why not |
+|---|---|
+| Keep what was shown in the lead's memory | It would not outlast the lead |
+| Let the test catch up before it is stopped | A cancel could take as long as the test had run |
+| Append it to a chain of the input log | That only grows, and without a cluster it does not outlast the process |
+| **Save it with the run's progress, before it is shown** | Built. It is [the rule for a root's text](shown.md) |
+
+`ShownText` has the pieces of each log that a reader or a page was given. It drops their middle beyond 8 MiB for a test, or 96 MiB for all, and forgets a test once its result is saved.
+It cuts between chunks, so a new line changes one chunk and an index. A cancel or an abort merges the pieces with the parting look, if any log of that is behind. From then on no more is shown.
+The files of a test that has ended are shown only once its result is saved.
+
+A reader that is far behind would wait for a save at each piece. So the lead first takes the end of such a log, after which its middle changes nothing that is kept.
+
+Without a cluster the pieces are in a folder of their own, since a home's vault frees nothing while a run goes on.
 
 ## Debugging
 

@@ -86,7 +86,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md) | A kill loses a local run's saved tasks while its answer is taking their room | fixed |
 | [L680](L680-two-rounds-clear-four-laggards.md) | Two rounds of reports could clear a quorum of members that lack a commit | fixed |
 | [L681](L681-a-promoted-learner-hides-its-log.md) | A member that had just been promoted hid its log after a power cut | fixed |
-| [L970](L970-a-stopped-test-can-keep-less-than-was-shown.md) | A stopped test can keep less text than was shown of it | open |
+| [L970](L970-a-stopped-test-can-keep-less-than-was-shown.md) | A stopped test can keep less text than was shown of it | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |

@@ -80,6 +80,10 @@ Result<std::vector<FileRef>> ProgressWriter::Write(const Published& published,
   progress.cpu_shares = cpu_shares;
   std::vector<FileRef> files = Manifest{.record = published.record, .input_log = progress.packs}.Files();
   if (progress.quick_answers.size > 0) files.push_back(progress.quick_answers);
+  std::set<FileRef> named(files.begin(), files.end());
+  for (const ShownPiece& piece : published.shown) {
+    if (named.insert(piece.bytes).second) files.push_back(piece.bytes);
+  }
   files.push_back(TRY(WriteFile(sink, Encode(kProgressVersion, progress))));
   return files;
 }

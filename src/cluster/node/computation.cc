@@ -159,6 +159,7 @@ Result<> Computation::TakeOver(const ProgressPlace& place, const std::stop_token
     run_->RestoreQuickAnswers(TRY(saved.ReadQuickAnswers(source)));
     TRY(published_.Resume(saved.published, source, hooks_.show));
     TRY(published_.state());
+    TRY(tests_.LoadShown(saved.published.shown, source));
     progress_.SetLastSaved(TRY(SoFar(RunStatus::kRunning)));
     return {};
   }();
@@ -241,6 +242,7 @@ Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
   ProgressKeeper::Snapshot snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe(),
                                     std::move(quick_answers)};
   lock.unlock();
+  snapshot.published.shown = TRY(tests_.WriteShown(progress_.saved_children(), sink));
   snapshot.cpu_shares = run_->cpu_shares();
   // Last, so that it has every drop that came before those steps and forks.
   snapshot.published.dropped = published_.AllDropped(run_->DroppedChildren());
@@ -382,11 +384,27 @@ Result<RunRecord> Computation::Show() {
 Result<std::optional<TestLogs>> Computation::ShowTestLogs(std::uint32_t number, const std::stop_token& stop) {
   const Deadline give_up = After(kPatienceToShow);
   const std::optional<TestLogs> logs = TRY(test_logs_.Copy(number, catalog_.vault.FreeBytes(), stop));
-  if (logs && !gate_.MayShow(number)) {
-    progress_.SaveSoon(give_up);
-    if (!gate_.MayShow(number)) return Fail(ErrorKind::kUnavailable, "it is still being saved");
-  }
+  if (logs) TRY(AwaitSavedTest(number, give_up));
   return logs;
+}
+
+Result<> Computation::AwaitSavedTest(std::uint32_t number, Deadline give_up) {
+  if (gate_.MayShow(number)) return {};
+  progress_.SaveSoon(give_up);
+  if (!gate_.MayShow(number)) return Fail(ErrorKind::kUnavailable, "it is still being saved");
+  return {};
+}
+
+Result<TestReply> Computation::ServeOnceSaved(const TestRequest& request) {
+  const auto save = [&]() -> Result<> {
+    ++published_count_;
+    const Result<> saved = AwaitSavedProgress(After(kPatienceToShow));
+    if (saved || !progress_.lacks_holders()) return saved;
+    return Fail(ErrorKind::kUnavailable, "too few nodes are up and have room to save more of the test's text");
+  };
+  TestReply reply = TRY(tests_.Serve(request, save));
+  if (reply.has_ended) TRY(AwaitSavedTest(request.number, After(kPatienceToShow)));
+  return reply;
 }
 
 Activity Computation::ShowActivity() {

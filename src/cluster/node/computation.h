@@ -87,6 +87,8 @@ class Computation {
  private:
   void FlushWorkers(const std::stop_token& stop);
   RunningTests::Hooks HooksForTests();
+  Result<> AwaitSavedTest(std::uint32_t number, Deadline give_up);
+  Result<TestReply> ServeOnceSaved(const TestRequest& request);
   void AwaitHoldersOfPacks(const std::stop_token& stop);
   Result<RunRecord> SaveWhatCanBeRead(Error why, std::uint64_t free_bytes, const std::stop_token& stop);
   Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,

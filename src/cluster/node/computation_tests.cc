@@ -45,7 +45,7 @@ Result<TestReply> Computation::Serve(const TestRequest& request) {
   const bool has_ended = known.verification && known.verification->first_answer;
   if (has_ended && request.kind == TestRequest::Kind::kCancel) return TestReply();
   if (is_only_for_abort_) return Fail(ErrorKind::kUnavailable, "the run is being aborted");
-  return tests_.Serve(request);
+  return ServeOnceSaved(request);
 }
 
 }  // namespace tine

@@ -40,6 +40,7 @@ Result<SavedProgress> ProgressKeeper::Load(const ProgressPlace& place, BlobSourc
   SavedProgress saved = TRY(SavedProgress::Load(source, place.file));
   saved_files_ = Manifest{.record = saved.published.record}.Files();
   saved_files_.insert(saved_files_.end(), {saved.packs, saved.quick_answers, place.file});
+  for (const ShownPiece& piece : saved.published.shown) saved_files_.push_back(piece.bytes);
   TRY(saved.VisitPacks(source, [&](const PackContents& contents, std::span<const Member> holders) {
     packs_.Add(contents, holders);
     return Result<>();

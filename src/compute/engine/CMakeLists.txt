@@ -6,6 +6,6 @@ tine_library(engine
           program_cache.cc runners.cc salvage_reader.cc save_task.cc saved_answers.cc scouts.cc site_folds.cc site_reader.cc spill_relief.cc task_threads.cc test_log_copier.cc transfers.cc
   LINKS tine_schedule tine_task tine_run spdlog::spdlog)
 tine_test(engine SOURCES answer_test.cc checkpoint_pace_test.cc checkpoint_store_test.cc companions_test.cc
-          cores_test.cc driver_test.cc fold_tree_test.cc histories_test.cc history_exchange_test.cc leadership_test.cc program_cache_test.cc quick_joins_test.cc spill_relief_test.cc
+          cores_test.cc driver_test.cc fold_tree_test.cc histories_test.cc history_exchange_test.cc leadership_test.cc program_cache_test.cc quick_joins_test.cc shown_text_test.cc spill_relief_test.cc
           LINKS tine_specimen)
-target_sources(tine_engine PRIVATE listed_tests.cc running_tests.cc)
+target_sources(tine_engine PRIVATE listed_tests.cc running_tests.cc shown_text.cc)

@@ -1,7 +1,5 @@
 #include "compute/engine/running_tests.h"
 
-#include "data/store/blobs_over.h"
-#include "execute/task/cancelled_test.h"
 #include "execute/task/coverage_sum.h"
 #include "runs/run/cancellations.h"
 
@@ -13,8 +11,6 @@ using Clock = std::chrono::steady_clock;
 
 // It stays in the memory of the lead and of the log's replicas until the run ends.
 constexpr std::uint64_t kMostBytesOfCancelled = 4 << 20;
-// All that pass through the lead's memory at an abort. No reply of a worker's may be over 128 MiB.
-constexpr std::uint64_t kMostPartingBytes = 96 << 20;
 constexpr int kPauseToCounting = 50;
 
 Result<TestReply> LookAtEnded(LedRun& run, std::uint32_t test, const TestLook& look) {
@@ -45,11 +41,13 @@ RunningTests::RunningTests(LedRun& run, const RunSpec& spec, Hooks hooks)
       has_given_log_(spec.given_log.has_value()),
       hooks_(std::move(hooks)) {}
 
-Result<TestReply> RunningTests::Serve(const TestRequest& request) {
+Result<TestReply> RunningTests::Serve(const TestRequest& request, const Save& save) {
   if (request.number >= test_count_) return Fail(ErrorKind::kBadInput, "the run has no test 0.{}", request.number);
   switch (request.kind) {
     case TestRequest::Kind::kLook:
-      if (std::optional<ViewOfTest> view = Look(request.number, request.look)) return TestReply{std::move(view)};
+      if (std::optional<ViewOfTest> view = Look(request.number, request.look)) {
+        return Show(request.number, request.look, *std::move(view), save);
+      }
       return LookAtEnded(run_, request.number, request.look);
     case TestRequest::Kind::kInputLog:
       return TestReply{.input_log = TRY(hooks_.read_log(request.number))};
@@ -59,12 +57,14 @@ Result<TestReply> RunningTests::Serve(const TestRequest& request) {
   if (has_given_log_) {
     return Fail(ErrorKind::kBadInput, "a run with --input-log can log nothing new, so only all of it can be cancelled");
   }
-  if (const MutexLock lock(mutex_); std::exchange(is_cancelling_, true)) {
+  if (const MutexLock lock(mutex_); cancelling_) {
     return Fail(ErrorKind::kUnavailable, "another of its tests is being cancelled");
+  } else {
+    cancelling_ = request.number;
   }
   const Result<bool> is_cancelled = Cancel(request.number, request.user);
   const MutexLock lock(mutex_);
-  is_cancelling_ = false;
+  cancelling_.reset();
   return TestReply{.is_cancelled = TRY(is_cancelled)};
 }
 
@@ -75,6 +75,47 @@ std::optional<ViewOfTest> RunningTests::Look(std::uint32_t test, const TestLook&
   return view == views.end() ? std::nullopt : std::optional(std::move(view->second));
 }
 
+Result<TestReply> RunningTests::Show(std::uint32_t test, const TestLook& look, ViewOfTest view, const Save& save) {
+  // With the end of a long log at hand, its middle is never kept, so a reader of that need not wait for saves.
+  constexpr std::uint64_t kEndBytes = TestLook::kMostBytes / 2;
+  for (const auto& [name, offset] : look.offsets) {
+    const auto part = view.files.find(name);
+    if (part == view.files.end() || part->second.bytes.empty()) continue;
+    const std::uint64_t end = offset + part->second.bytes.size();
+    if (part->second.file_bytes < end + TestLook::kMostBytes) continue;
+    if (const MutexLock lock(mutex_); shown_.EndOf(test, name) >= end + kEndBytes) continue;
+    const TestLook ahead{.offsets = {{name, part->second.file_bytes - kEndBytes}}, .most_bytes = kEndBytes};
+    if (const std::optional<ViewOfTest> last = Look(test, ahead)) TRY(NoteShown(test, ahead, *last));
+  }
+  if (const std::optional<ShownText::Version> version = TRY(NoteShown(test, look, view))) {
+    const Result<> saved = save();
+    const MutexLock lock(mutex_);
+    if (saved) shown_.NoteSaved(test, *version);
+    if (!saved && !shown_.KeepSaved(test, look, view)) return std::unexpected(saved.error());
+  }
+  return TestReply{std::move(view)};
+}
+
+Result<std::optional<ShownText::Version>> RunningTests::NoteShown(std::uint32_t test, const TestLook& look,
+                                                                  const ViewOfTest& view) {
+  const MutexLock lock(mutex_);
+  // What the test leaves may have been settled since the view was taken.
+  if (is_aborted_ || cancelling_ == test || run_.IsCancelled(test)) {
+    return Fail(ErrorKind::kUnavailable, "the test is being stopped");
+  }
+  return shown_.Add(test, look, view);
+}
+
+Result<> RunningTests::LoadShown(std::span<const ShownPiece> pieces, BlobSource& source) {
+  const MutexLock lock(mutex_);
+  return shown_.Load(pieces, source);
+}
+
+Result<std::vector<ShownPiece>> RunningTests::WriteShown(const schedule::Indexes& saved_tests, BlobSink& sink) {
+  const MutexLock lock(mutex_);
+  return shown_.Write(saved_tests, sink);
+}
+
 // The scheduler decides, so no verdict of the test's can be shown from then on. Its new try waits for the log. If this
 // lead is lost before that is safe, the next knows of no cancel, and nor has anybody been told of one.
 Result<bool> RunningTests::Cancel(std::uint32_t test, const std::string& user) {
@@ -82,7 +123,11 @@ Result<bool> RunningTests::Cancel(std::uint32_t test, const std::string& user) {
   if (!run_.IsCancelled(test)) {
     if (hooks_.was_joined(test)) return false;
     const TestLook look{.kind = TestLook::Kind::kParting, .most_bytes = kMostBytesOfCancelled};
-    entry = EntryOf({user, Look(test, look).value_or(ViewOfTest())});
+    ViewOfTest left = Look(test, look).value_or(ViewOfTest());
+    mutex_.lock();
+    left = shown_.Complete(test, std::move(left), look.most_bytes);
+    mutex_.unlock();
+    entry = EntryOf({user, std::move(left)});
     if (!run_.CancelTest(test)) return false;
   }
   TRY(hooks_.log(CancellationChainOf(test), entry));
@@ -103,8 +148,9 @@ void RunningTests::TakePartingLooks(std::span<const NodeId> nodes) {
 }
 
 TestLook RunningTests::PartingLook(std::uint64_t running_tasks) {
-  return {.kind = TestLook::Kind::kParting,
-          .most_bytes = std::min(TestLook::kMostBytes, kMostPartingBytes / std::max<std::uint64_t>(running_tasks, 1))};
+  return {
+      .kind = TestLook::Kind::kParting,
+      .most_bytes = std::min(TestLook::kMostBytes, ShownText::kMostBytes / std::max<std::uint64_t>(running_tasks, 1))};
 }
 
 void RunningTests::KeepParting(ViewsOfTests views) {
@@ -114,17 +160,9 @@ void RunningTests::KeepParting(ViewsOfTests views) {
 
 Result<> RunningTests::AddTo(Salvage& salvage) {
   const MutexLock lock(mutex_);
-  if (parting_.empty()) return {};
-  std::set<std::uint32_t> ended;
-  for (const Salvage::Child& child : salvage.ended) ended.insert(child.task.number());
-  auto blobs = std::make_unique<BlobsOver>(std::move(salvage.blobs));
-  BlobSink& sink = *blobs;
-  salvage.blobs = std::move(blobs);
-  for (const auto& [test, view] : parting_) {
-    if (test >= test_count_ || ended.contains(test)) continue;
-    TRY(AddFilesOfView(view, TaskId::Root().Child(test), sink, salvage.files_of_unfinished));
-  }
-  return {};
+  is_aborted_ = true;
+  parting_.erase(parting_.lower_bound(test_count_), parting_.end());
+  return shown_.AddTo(salvage, parting_);
 }
 
 }  // namespace tine

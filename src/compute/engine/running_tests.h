@@ -2,6 +2,7 @@
 
 #include "base/mutex.h"
 #include "compute/engine/engine.h"
+#include "compute/engine/shown_text.h"
 #include "runs/run/input_log.h"
 #include "runs/run/run_spec.h"
 #include "runs/run/test_request.h"
@@ -25,7 +26,13 @@ class RunningTests {
 
   RunningTests(LedRun& run, const RunSpec& spec, Hooks hooks);
 
-  Result<TestReply> Serve(const TestRequest& request);
+  // `save` returns once the run's progress safely has the result of a call of WriteShown that began after it did.
+  using Save = std::function<Result<>()>;
+  Result<TestReply> Serve(const TestRequest& request, const Save& save);
+
+  // As in ShownText. The first comes before any request.
+  Result<> LoadShown(std::span<const ShownPiece> pieces, BlobSource& source);
+  Result<std::vector<ShownPiece>> WriteShown(const schedule::Indexes& saved_tests, BlobSink& sink);
 
   // Fails, with the reason to abort the run, once RunSpec::most_failures tests have failed and others have yet to end.
   // It may be called as often as one likes, by one thread.
@@ -36,11 +43,13 @@ class RunningTests {
   // The same in two steps, for a lead that has no RunningTests yet.
   static TestLook PartingLook(std::uint64_t running_tasks);
   void KeepParting(ViewsOfTests views);
-  // Adds what those have shown to its unfinished tests.
+  // Adds what those and readers have been shown to its unfinished tests. No more of them is shown from then on.
   Result<> AddTo(Salvage& salvage);
 
  private:
   std::optional<ViewOfTest> Look(std::uint32_t test, const TestLook& look);
+  Result<TestReply> Show(std::uint32_t test, const TestLook& look, ViewOfTest view, const Save& save);
+  Result<std::optional<ShownText::Version>> NoteShown(std::uint32_t test, const TestLook& look, const ViewOfTest& view);
   Result<bool> Cancel(std::uint32_t test, const std::string& user);
 
   LedRun& run_;
@@ -51,7 +60,9 @@ class RunningTests {
   std::chrono::steady_clock::time_point next_count_;
 
   Mutex mutex_;  // Never held while a hook is called.
-  bool is_cancelling_ GUARDED_BY(mutex_) = false;
+  std::optional<std::uint32_t> cancelling_ GUARDED_BY(mutex_);
+  bool is_aborted_ GUARDED_BY(mutex_) = false;
+  ShownText shown_ GUARDED_BY(mutex_);
   ViewsOfTests parting_ GUARDED_BY(mutex_);
 };
 

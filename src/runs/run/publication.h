@@ -8,14 +8,25 @@
 
 namespace tine {
 
+// Some of a log that was shown while its test ran. See ShownText.
+struct ShownPiece {
+  std::uint32_t test = 0;
+  std::string test_name;
+  std::string log;
+  std::uint64_t offset = 0;
+  FileRef bytes;
+  TINE_FIELDS(test, test_name, log, offset, bytes)
+};
+
 // What a run's root has published, in this epoch or in an earlier one.
 struct Published {
   RunRecord record;                       // Only its text, steps, warnings and names.
   std::uint32_t forked = 0;               // How many children the root has forked.
   std::vector<std::uint32_t> with_files;  // Of those that it has joined, the ranges [first, end) that WritesToFiles.
   std::vector<ChildRange> dropped;        // As in Salvage.
+  std::vector<ShownPiece> shown;          // Not the root's, but kept by the same rule.
   TINE_FIELDS(record, forked, with_files)
-  TINE_ADDED_FIELDS(dropped)
+  TINE_ADDED_FIELDS(dropped, shown)
   bool Valid() const { return with_files.size() % 2 == 0; }
 };
 

@@ -5,4 +5,4 @@ tine_library(client
           image_hashes.cc lone_progress.cc orphaned_run.cc removed_nodes.cc shared_home.cc stopped_nodes.cc
   LINKS tine_node tine_catalog tine_cluster tine_vault tine_engine tine_trail)
 tine_test(client SOURCES cluster_service_test.cc)
-target_sources(tine_client PRIVATE lead_requests.cc test_requests.cc)
+target_sources(tine_client PRIVATE lead_requests.cc shown_folder.cc test_requests.cc)

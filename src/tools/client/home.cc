@@ -11,6 +11,7 @@
 #include "runs/run/run_id.h"
 #include "runs/vault/host_claim.h"
 #include "tools/client/shared_home.h"
+#include "tools/client/shown_folder.h"
 
 namespace tine {
 namespace {
@@ -61,6 +62,14 @@ Result<bool> HasUnfinishedRun(const std::filesystem::path& nodes_folder, Vault& 
     if (unfinished && unfinished->nodes_folder == nodes_folder.filename()) return true;
   }
   return vault.has_unread();
+}
+
+bool IsYetToBeGathered(const std::filesystem::path& shown_folder, Vault& vault) {
+  const std::optional<RunId> run = ParseRunId(shown_folder.stem().native());
+  if (!run) return false;
+  const Result<Manifest> manifest = vault.LoadManifest(*run);
+  if (!manifest) return manifest.error().kind != ErrorKind::kNotFound || vault.has_unread();
+  return manifest->unfinished.has_value();
 }
 
 // Its date is then all that tells when the run's host died.
@@ -126,6 +135,7 @@ Home::~Home() {
   if (flock(whole_in_use_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return;
   Sweep(scratch_folder(), [&](const auto& file) { return DatesRun(file, *vault_); });
   Sweep(nodes_folder(), [&](const auto& folder) {
+    if (folder.extension() == ShownFolder::kExtension) return IsYetToBeGathered(folder, *vault_);
     return folder.extension() != kNodesExtension || HasUnfinishedRun(folder, *vault_).value_or(true);
   });
   if (vault_->Collect(std::chrono::seconds(0))) unlink(note.c_str());

@@ -14,6 +14,7 @@
 #include "runs/run/salvage_room.h"
 #include "tools/client/lone_node.h"
 #include "tools/client/long_files.h"
+#include "tools/client/shown_folder.h"
 #include "tools/client/test_requests.h"
 
 namespace tine {
@@ -174,9 +175,31 @@ class Supervisor {
     host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried, progress.left});
     TRY(tests_.CheckFailures());
     ServeLogsRequest(host_file, stop);
-    requests_.Serve(std::bind_front(&RunningTests::Serve, &tests_));
+    requests_.Serve([&](const TestRequest& request) { return ServeOnceSaved(request, host_file, stop); });
     const Result<> saved = SaveIfDue(host_file, stop);
     return saved || saved.error().kind != ErrorKind::kCancelled ? saved : CheckIsWanted(host_file, stop);
+  }
+
+  Result<TestReply> ServeOnceSaved(const TestRequest& request, const HostFile& host_file, const std::stop_token& stop) {
+    const auto save_progress = [&]() -> Result<> {
+      if (has_root_ended_) return Fail(ErrorKind::kUnavailable, "the run is ending");
+      return SaveProgress(host_file, stop);
+    };
+    const auto save_shown = [&]() -> Result<> {
+      // Only a run that has progress is gathered once its host has died.
+      if (!manifest_.unfinished) TRY(save_progress());
+      if (!manifest_.unfinished) return Fail(ErrorKind::kUnavailable, "the run has only just begun");
+      return shown_folder_.Commit(TRY(tests_.WriteShown(saved_tests_, shown_folder_)));
+    };
+    const auto save = [&](const auto& what) -> Result<> {
+      const std::lock_guard lock(manifest_mutex_);
+      const Result<> saved = what();
+      if (!saved) return Fail(ErrorKind::kUnavailable, "the test's text cannot be saved: {}", saved.error().message);
+      return {};
+    };
+    TestReply reply = TRY(tests_.Serve(request, [&] { return save(save_shown); }));
+    if (reply.has_ended && !boost::icl::contains(saved_tests_, request.number)) TRY(save(save_progress));
+    return reply;
   }
 
   void ServeLogsRequest(const HostFile& host_file, const std::stop_token& stop) {
@@ -239,6 +262,7 @@ class Supervisor {
     if (!joined.unsaved.empty()) host_file.SetChildren(shown_);
     const Clock::time_point now = Clock::now();
     TRY(Save(std::move(published.record), std::move(unfinished)));
+    saved_tests_ = node_.progress().saved_children();
     next_save_ = now + std::max(std::clamp<Clock::duration>((now - start_) / 20, 200ms, 2s), (Clock::now() - now) * 20);
     return {};
   }
@@ -260,11 +284,13 @@ class Supervisor {
   Clock::time_point next_look_ = next_save_;
   TestLogCopier test_logs_{run_, home_.vault()};
   RunningTests tests_{run_, manifest_.spec, HooksForTests()};
+  ShownFolder shown_folder_{home_, manifest_.id};
   const TestRequests requests_{home_, manifest_.id};
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;
   LastReport last_report_;
   Activity shown_;
+  schedule::Indexes saved_tests_;
   std::mutex manifest_mutex_;  // Once the root has ended, two threads may save it.
   Bytes saved_family_;         // Which of the root's children had been forked, ended and dropped.
   std::atomic<bool> has_root_ended_ = false;

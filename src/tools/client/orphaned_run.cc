@@ -5,8 +5,10 @@
 
 #include "cluster/catalog/saved_progress.h"
 #include "compute/engine/saved_answers.h"
+#include "compute/engine/shown_text.h"
 #include "runs/run/run_id.h"
 #include "tools/client/host_file.h"
+#include "tools/client/shown_folder.h"
 #include "tools/client/stopped_nodes.h"
 
 namespace tine {
@@ -71,11 +73,14 @@ Result<Salvage> GatherSaved(const SavedProgress& progress, BlobSource& stored, V
 }
 
 // As a cluster's lead would, that took the run over only to abort it.
-Result<> AbortFromProgress(Manifest& manifest, const FileRef& file, BlobSource& stored, Vault& vault) {
+Result<> AbortFromProgress(Manifest& manifest, const FileRef& file, BlobSource& stored, Vault& vault,
+                           ShownText shown = {}) {
   const SavedProgress progress = TRY(SavedProgress::Load(stored, file));
   Publication publication(stored, vault);
   TRY(publication.Resume(progress.published, stored, /*visit=*/{}));
   Salvage salvage = TRY(GatherSaved(progress, stored, vault));
+  TRY(shown.Load(progress.published.shown, stored));
+  TRY(shown.AddTo(salvage, /*parting=*/{}));
   publication.Correct(salvage, /*may_drop=*/!manifest.spec.job.tests);
   // If there is no room it had better fail, and be tried again, than leave a child out.
   RunRecord record = TRY(RecordWithSalvage(publication.builder(), {ErrorKind::kAbort, manifest.record.reason}, salvage,
@@ -136,7 +141,9 @@ Result<Manifest> EndAndSave(Home& home, RunId run) {
   Manifest ended = AsAborted(home, saved);
   if (!saved.unfinished) return ended;
   const Unfinished& unfinished = *saved.unfinished;
-  TRY(unfinished.nodes_folder.empty() ? AbortFromProgress(ended, unfinished.progress, vault, vault)
+  ShownText shown;
+  TRY(ShownFolder(home, run).LoadInto(shown));
+  TRY(unfinished.nodes_folder.empty() ? AbortFromProgress(ended, unfinished.progress, vault, vault, std::move(shown))
                                       : EndFromNodes(ended, home.nodes_folder() / unfinished.nodes_folder, vault));
   TRY(vault.SaveManifest(ended));
   return ended;

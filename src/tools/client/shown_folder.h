@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "compute/engine/shown_text.h"
+#include "tools/client/home.h"
+
+namespace tine {
+
+// Where a run without a cluster saves its ShownText. A home's vault frees nothing while a run goes on, so each save
+// there would take more of the disk. Like the rest of such a run's progress, it is not synced.
+class ShownFolder final : public BlobSink, public BlobSource {
+ public:
+  static constexpr const char* kExtension = ".shown";
+
+  ShownFolder(const Home& home, RunId run);
+
+  Result<Hash> Put(ByteView bytes) override;
+  Result<Blob> Get(const Ref& ref) override;
+  // Replaces what it had in one step. All their blobs must have been put since the last call.
+  Result<> Commit(const std::vector<ShownPiece>& pieces);
+  // Leaves out what a power cut has taken.
+  Result<> LoadInto(ShownText& shown);
+
+ private:
+  const std::filesystem::path folder_;
+  std::set<Hash> written_;
+  std::set<Hash> wanted_;
+};
+
+}  // namespace tine
