@@ -188,7 +188,10 @@ Result<> ProgressKeeper::Save(const std::stop_token& stop) {
   const std::vector<FileRef> files =
       TRY(writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), *tails, snapshot.cpu_shares));
   stored_bytes_ = charged_pack_bytes_;
-  for (const FileRef& file : files) stored_bytes_ += file.size;
+  // Or a reader could have the run aborted for its owner's quota.
+  std::set<FileRef> shown;
+  for (const ShownPiece& piece : snapshot.published.shown) shown.insert(piece.bytes);
+  for (const FileRef& file : files) stored_bytes_ += shown.contains(file) ? 0 : file.size;
   RunEntry proposed = entry_.read();
   proposed.progress = {.file = files.back(),
                        .log_appends = snapshot.log_appends,

@@ -200,8 +200,7 @@ bool ShownText::KeepSaved(std::uint32_t test, const TestLook& look, ViewOfTest& 
     const std::uint64_t saved_bytes = log != nullptr ? log->saved_bytes : 0;
     const std::uint64_t offset = std::min(OffsetOf(look, name, part).value_or(saved_bytes), saved_bytes);
     part.bytes.resize(std::min<std::uint64_t>(part.bytes.size(), saved_bytes - offset));
-    // A reader of a file asks again for the last that it has, and would ask at once for more, for ever.
-    has_any |= !part.bytes.empty() && (IsText(name) || offset == 0);
+    has_any |= !part.bytes.empty();
   }
   return has_any;
 }

@@ -116,15 +116,22 @@ Result<TestFollower::State> TestFollower::PrintLook(const Manifest& manifest) {
     return std::unexpected(NoSuchFile(reply.has_ended ? "" : "so far; those of a command come when it ends"));
   }
   bool is_behind = false;
+  bool has_printed = false;
   for (const std::string& name : names_) {
     const auto part = reply.view->files.find(name);
     if (part == reply.view->files.end()) continue;
     Log& log = logs_[name];
     const std::uint64_t size = part->second.file_bytes;
+    const std::uint64_t printed_before = log.printed_bytes;
     // An attempt that has started again has yet to catch up.
     if (reply.has_ended || size >= log.printed_bytes) Take(name, request.look.offsets[name], part->second.bytes);
+    has_printed |= log.printed_bytes > printed_before;
     if (!log.first_size) log.first_size = size;
     is_behind |= !log.has_changed && log.printed_bytes < (options_.follows || reply.has_ended ? size : *log.first_size);
+  }
+  if (is_behind && !has_printed) {
+    return Fail(ErrorKind::kUnavailable, "no more of test {} can be saved and shown just now; try again",
+                Quoted(test_.name));
   }
   return is_behind ? State::kBehind : reply.has_ended ? State::kDone : State::kUpToDate;
 }
