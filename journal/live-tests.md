@@ -84,7 +84,16 @@ A bench printed the time about once a second, and a script compared that with wh
 | No cluster | 8 | 0.29 s | 0.35 s |
 | Three nodes on one host | 5 | 0.22 s | 0.31 s |
 
-Most of that is the reader's pause of 250 ms. A cancel of one test on those nodes took 2.7 s, until its verdict was saved and shown.
+With each piece saved before it is shown, and a load of about 90, there was again one run of each.
+
+| | Lines | Median delay | Longest |
+|---|---|---|---|
+| No cluster | 28 | 0.20 s | 0.34 s |
+| Three nodes on one host | 29 | 0.21 s | 0.38 s |
+
+Those runs were young. After 200 s a cluster's saves are a second apart, which was not measured.
+
+Most of the delay is the reader's pause of 250 ms. A cancel of one test on those nodes took 2.7 s, until its verdict was saved and shown.
 
 ## What went wrong
 

@@ -49,7 +49,11 @@ function pastOf(test, signal) {
 export function showTest(main, signal, run, task = '0') {
   fill(main, h('p.faint', `Looking for task ${task} of run ${run}.`));
   const renew = renewer(main);
+  let logs = [];
   poll(`test/${run}/${task}`, signal, (test) => {
+    // A test that cannot be seen just now, as while it is being cancelled, keeps what was shown of it.
+    if (test.logs.length === 0 && !test.has_run_ended) test.logs = logs;
+    logs = test.logs;
     document.title = `${test.name} - Tine`;
     const cards = [
       [[test.verdict, test.new, test.cpu_seconds], () => h('div', heading(test))],
