@@ -19,4 +19,5 @@ Without that margin, one small neighbour would keep a job that can never fit try
 
 Standing back is a handover with a pause before it, so it needs no new state in etcd, and its answer is safe for the reasons that a failover's is. The pause is 2 to 6 s in the first epoch and doubles
 with each, up to 4 to 13 minutes. It differs from run to run, since no lead knows what the others will start. The run keeps its place on its lead meanwhile, or the queue would fill the room at once.
+A pause takes at most a quarter of what is left of a `--timeout`, down to the first epoch's ([H862](bugs/H862-a-run-sleeps-through-its-timeout.md)).
 After 100 leads without progress it is aborted. A lead of an older release does not know the error's code, and aborts at once.

@@ -326,6 +326,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H771](H771-a-long-heartbeat-hides-an-overrun.md) | A long `TINE_HEARTBEAT_US` hides an overrun | fixed |
 | [H860](H860-private-pages-uncharged-too-soon.md) | A node passes its `--memory` while private pages move to slabs | fixed |
 | [H861](H861-a-share-includes-the-node-s-own-memory.md) | State that fits a fresh node can miss a used one | a limit |
+| [H862](H862-a-run-sleeps-through-its-timeout.md) | A run that waits for memory sleeps through its `--timeout` | fixed |
 | [H863](H863-the-peak-counts-what-is-set-aside.md) | `peak_memory_bytes` can be above `--memory` | a limit |
 | [H920](H920-a-tools-libraries-in-lib64.md) | A tool whose libraries were in `lib64` could not start | fixed |
 | [H940](H940-two-histories-give-way-to-each-other.md) | After `recover` on an empty disk, two histories of etcd gave way to each other | fixed |

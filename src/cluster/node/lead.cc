@@ -2,11 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "base/error_code.h"
 #include "base/threads.h"
 #include "cluster/catalog/upkeep.h"
+#include "cluster/node/memory_pause.h"
 #include "cluster/node/room.h"
 #include "runs/run/run_id.h"
 
@@ -69,14 +68,6 @@ Result<> CheckRoomForText(std::uint64_t text_bytes, const Vault& vault) {
 std::uint64_t CountFruitlessLeads(const RunEntry& entry) {
   const Epoch advanced = entry.progress ? std::min(entry.progress->advanced_in, entry.epoch) : Epoch{};
   return std::to_underlying(entry.epoch) - std::to_underlying(advanced);
-}
-
-// No lead knows what the others will start. So the pauses grow, and differ, until the runs no longer meet.
-std::chrono::milliseconds PauseForMemory(const RunEntry& entry) {
-  constexpr std::uint64_t kMostDoublings = 8;
-  const std::uint64_t epoch = std::to_underlying(entry.epoch);
-  const std::uint64_t least_ms = std::uint64_t{1000} << std::min(epoch, kMostDoublings);
-  return std::chrono::milliseconds(least_ms + std::mt19937_64(std::to_underlying(entry.id) + epoch)() % (2 * least_ms));
 }
 
 Error TimeoutOf(const RunEntry& entry) {
@@ -382,7 +373,12 @@ Result<> Lead::StandBack(const Error& why) {
     SetComputation(nullptr);
   }
   SayWait("memory: " + why.message);
-  Sleep(PauseForMemory(known().entry), work_.get_token());
+  std::unique_lock lock(mutex_);
+  auto time_left = known_.entry.spec.timeout;
+  if (time_left) *time_left -= std::chrono::floor<std::chrono::milliseconds>(std::max(After(0s), start_) - start_);
+  const Epoch epoch = known_.entry.epoch;
+  lock.unlock();
+  Sleep(PauseForMemory(std::to_underlying(run_), std::to_underlying(epoch), time_left), work_.get_token());
   return HandOver(/*counts=*/false, std::nullopt);
 }
 
