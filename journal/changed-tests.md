@@ -975,6 +975,8 @@ None is a fault test. See [skipping.md](skipping.md).
 |---|---|
 | The six planted bugs of `test_random_chips.py` are in `planted.cpp`, and lie about a function's description | They wrapped `before` and `after`, which are gone. Five are the same bugs. In place of each chunk's first reader, a third of all reads is now left out. The comparison must catch all six, and the audit three, as before |
 
+A second reader found five as strict as before. **The sixth was coarser**, since a large chunk lost many reads at once. A seventh bug now leaves out only each chunk's first read, and both the comparison and the audit must catch it.
+
 With [running tests that can be read](live-tests.md):
 
 | Change | Why |

@@ -198,6 +198,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W713](W713-after-finds-files-of-one-age.md) | `after` finds files that are all of one age | fixed |
 | [W714](W714-a-steps-link-to-an-old-file-is-evidence.md) | A step's link to an old file satisfies `logs` and `expect` | fixed |
 | [W715](W715-a-write-through-a-link-misses-its-file.md) | A bench's write through a link of `before` misses the file | fixed |
+| [W825](W825-foreign-code-in-a-shared-file-is-not-seen.md) | A model slept through writes by another compiler's code that shared a file with Tine's | fixed |
 | [W960](W960-renamed-files-look-new-to-after.md) | `after` finds some files newer than they are | fixed |
 | [W962](W962-a-night-is-its-own-baseline.md) | A gate could pass by comparing a night with itself | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
@@ -379,6 +380,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B750](B750-wide-functions-never-sleep.md) | Under `-ftine-skip`, logic that called a wide function never slept | fixed |
 | [B751](B751-newer-models-are-not-known-to-be-readable.md) | A model from Verilator 5.052 was not known to be readable | fixed |
 | [B820](B820-an-exception-leaks-a-chunks-temporaries.md) | Under `-ftine-skip`, an exception through a model leaked its temporaries | fixed |
+| [B826](B826-gdb-stops-inside-a-skipping-model.md) | At a time, gdb stopped inside a model that skips idle logic | fixed |
 | [B840](B840-a-broken-night-spoils-the-order.md) | A broken or cancelled night spoils the next night's order | fixed |
 | [B841](B841-a-commands-time-counts-as-stalled.md) | `tine profile` counts a command's time as stalled | fixed |
 | [B842](B842-a-small-loss-keeps-a-round-at-home.md) | A loss of a hundredth in one round keeps all of the next on one node | fixed |

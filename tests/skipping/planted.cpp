@@ -1,4 +1,5 @@
 // Stands between a model and the runtime, and tells one lie about each function. -DBUG names it.
+#include <algorithm>
 #include <map>
 #include <utility>
 #include <vector>
@@ -13,6 +14,7 @@ enum Bug {
   kArrayIsUnchanged,
   kMemoryIsUnused,
   kReadsAreMissing,
+  kFirstReadIsMissing,
   kNothingIsExposed
 };
 constexpr std::uint32_t kDropped = BUG == kCallIsPure         ? kReachedOutside
@@ -38,7 +40,10 @@ const Function& LieAbout(const Function& function) {
   auto& parts = *new std::vector(function.parts, function.parts + function.segment_ends[function.segment_count - 1]);
   auto& uses = *new std::vector(function.uses, function.uses + parts.back().uses_end);
   auto& scopes = *new std::vector<Scope>;
-  for (Part& part : parts) {
+  for (auto own = uses.begin(); Part & part : parts) {
+    const auto end = uses.begin() + part.uses_end;
+    const auto read = std::find_if(std::exchange(own, end), end, [](Use use) { return (use.ways & Use::kReads) != 0; });
+    if (BUG == kFirstReadIsMissing && read != end) read->ways &= ~Use::kReads;
     if (part.callee != nullptr) part.callee = &LieAbout(*part.callee);
     if (part.is_call != 0) continue;
     true_chunks.push_back(part.code);

@@ -8,6 +8,7 @@ import pytest
 from skipping_builds import VERILATORS, Model, call
 
 from harness.build import COMPILER, shared_folder
+from harness.debugger import assert_in_order, gdb
 
 BENCH = Path(__file__).with_name("lanes.cpp")
 
@@ -69,6 +70,13 @@ def test_any_phases_give_the_ordinary_text(tine, both, seed):
 def test_a_call_may_evaluate_another_model_or_throw_and_leaks_nothing(tine, both, phase):
     shares, text = shares_skipping(tine, both, 1, "idle:2000", f"{phase}:2000", f"{phase}:5000")
     assert shares[2] > 50 and text.endswith(", 0 more blocks\n") and ("caught" in text) == (phase == "throws"), (shares, text)
+
+
+def test_gdb_stops_at_a_time_in_the_bench(tine, both):
+    run = tine.run(both[0], "--", 1, "idle:2000").result["run"]
+    look = ["print (bool) __tine_skip_is_on", "python print('in', gdb.newest_frame().name())"]
+    text = gdb(tine, run, "0", *look, "tine time 101", *look, flags=["--evaluations", "--time", 3001])
+    assert_in_order(text, "= true\n", "in Cycle\n", "= false\n", "in Cycle\n")
 
 
 @pytest.mark.parametrize(("stages", "note"), [(2, ""), (64, "tine-c++: note: this model will not skip idle logic: it has coverage\n")])

@@ -4,14 +4,16 @@ TINE_SKIPPING_SEEDS=FIRST:END tries other designs.
 """
 
 import os
+import re
+import shutil
 import struct
 from pathlib import Path
 
 import pytest
 from random_chips import random_chip
-from skipping_builds import PLAIN, VERILATORS, Model, call
+from skipping_builds import PLAIN, VERILATORS, Model, call, library
 
-from harness.build import REPO, shared_folder
+from harness.build import COMPILER, REPO, shared_folder
 
 SEEDS = range(*map(int, os.environ.get("TINE_SKIPPING_SEEDS", "0:2").split(":")))
 BENCH = Path(__file__).with_name("random_bench.cpp")
@@ -76,6 +78,7 @@ def exposes_everything(file):
 def test_every_signal_agrees_with_the_plain_build(tine, verilator, seed):
     chip = Chip(verilator, seed)
     program = chip.model.link("skipping", chip.logic(), chip.bench())
+    assert "__tine_skip_unseen_code A" not in call("llvm-nm-19", "-P", program, cwd="/").stdout
     assert not exposes_everything(chip.logic()) and not exposes_everything(chip.bench())
     for stimulus in STIMULI:
         assert first_difference(tine, program, chip.plain(), stimulus) is None
@@ -94,6 +97,35 @@ def test_another_compiler_may_build_the_bench(tine):
     assert first_difference(tine, program, chip.plain(), 0) is None
 
 
+@pytest.mark.parametrize("packing", ["ld -r -o mixed.a other/bench.o own/bench.o", "ar qcs mixed.a other/bench.o own/bench.o"])
+def test_another_compilers_code_may_share_a_file_with_tines(tine, tmp_path, packing):
+    chip = Chip("verilator", 0)
+    chip.plain()
+    for folder in ("other", "own"):
+        (tmp_path / folder).mkdir()
+    shutil.copy(chip.folder / "plain-bench.o", tmp_path / "other/bench.o")
+    call(COMPILER, "-c", "-xc++", os.devnull, "-o", "own/bench.o", cwd=tmp_path)
+    call(*packing.split(), cwd=tmp_path)
+    inputs = [chip.logic(), "-Wl,--whole-archive", "mixed.a", "-Wl,--no-whole-archive", library("verilator", COMPILER)]
+    notes = call(COMPILER, *inputs, "-o", "mixed", cwd=tmp_path).stderr
+    assert first_difference(tine, tmp_path / "mixed", chip.plain(), 0) is None
+    assert "did not compile all of mixed.a" in notes
+
+
+def test_an_earlier_tines_code_may_share_a_file_with_this_ones(tmp_path):
+    """It listed its functions, but not what they expose."""
+    chip = Chip("verilator", 0)
+    (tmp_path / "f.cc").write_text("int f() { return 1; }")
+    text = call(COMPILER, "-g0", "-S", "f.cc", "-o", "-", cwd=tmp_path).stdout
+    earlier, count = re.subn(r"(\.long\t\.Lfunc_end0-\.Lfunc_begin0\n)\t\.quad.*\n", r"\1", text)
+    assert count == 1
+    for assembly in (text, earlier):
+        (tmp_path / "f.s").write_text(assembly)
+        call(PLAIN, "-c", "f.s", cwd=tmp_path)
+        inputs = [chip.logic(), chip.bench(), "f.o", "-Wl,-u,_Z1fv", library("verilator", COMPILER)]
+        assert ("did not compile all of f.o" in call(COMPILER, *inputs, cwd=tmp_path).stderr) == (assembly == earlier)
+
+
 # See planted.cpp.
 PLANTED = {
     "setting up wakes nothing": "kSettingUpWakesNothing",
@@ -101,6 +133,7 @@ PLANTED = {
     "a changed memory wakes nothing": "kArrayIsUnchanged",
     "a memory is never exposed": "kMemoryIsUnused",
     "some readers are not woken": "kReadsAreMissing",
+    "a chunk's first read does not wake it": "kFirstReadIsMissing",
     "exposed signals are not compared": "kNothingIsExposed",
 }
 
@@ -124,7 +157,8 @@ def test_a_sound_model_passes_an_audit_of_every_evaluation(tine):
     assert first_difference(tine, chip.model.link("audited", chip.logic(1), chip.bench()), chip.plain(), 0) is None
 
 
-@pytest.mark.parametrize("bug", ["a changed memory wakes nothing", "a call counts as pure", "some readers are not woken"])
+@pytest.mark.parametrize("bug", ["a changed memory wakes nothing", "a call counts as pure", "some readers are not woken",
+                                 "a chunk's first read does not wake it"])
 def test_the_audit_aborts_the_job_at_a_planted_bug(tine, bug):
     outcome = tine.run(planted(Chip("verilator", 0), bug, 1), "--", 0, -1)
     assert outcome.result["status"] == "aborted" and "-fno-tine-skip" in outcome.stderr, outcome

@@ -25,11 +25,13 @@ std::optional<abi::Address> AddressIn(const Elf64_Rela& relocation, const Elf64_
   }
 }
 
-abi::Range FunctionIn(const ElfFile& program, const Elf64_Rela& relocation, const Elf64_Sym& symbol) {
+void AddFunction(const ElfFile& program, const Elf64_Rela& relocation, const Elf64_Sym& symbol, References& found) {
   const bool is_wide = ELF64_R_TYPE(relocation.r_info) == R_X86_64_PC64;
   const ByteView size = program.LoadedAt(relocation.r_offset + (is_wide ? 8 : 4));
   const abi::Address begin = symbol.st_value + relocation.r_addend;
-  return {begin, begin + (size.size() < 4 ? 0 : ElementsOf<std::uint32_t>(size.first(4))[0])};
+  found.only_code.push_back({begin, begin + (size.size() < 4 ? 0 : ElementsOf<std::uint32_t>(size.first(4))[0])});
+  if (size.size() >= 12 && ElementsOf<std::uint64_t>(size.subspan(4, 8))[0] == abi::kListsExposedSignals)
+    found.examined.push_back(found.only_code.back());
 }
 
 }  // namespace
@@ -55,7 +57,7 @@ References References::In(const ElfFile& program) {
       const std::size_t symbol = ELF64_R_SYM(relocation.r_info);
       if (symbol >= symbols.size() || !has_flag(symbols[symbol].st_shndx, SHF_EXECINSTR)) continue;
       if (name == abi::kOnlyCodeSection) {
-        found.only_code.push_back(FunctionIn(program, relocation, symbols[symbol]));
+        AddFunction(program, relocation, symbols[symbol], found);
       } else if (const auto address = AddressIn(relocation, symbols[symbol])) {
         found.labels.push_back(*address);
       }

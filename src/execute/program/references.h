@@ -17,6 +17,7 @@ struct References {
   std::vector<abi::Address> symbols;   // Of any type.
   std::vector<abi::Address> exported;  // Those of them that are not local.
   std::vector<abi::Range> only_code;   // See abi/only_code.h.
+  std::vector<abi::Range> examined;    // Those of them that have abi::kListsExposedSignals.
 };
 
 }  // namespace tine

@@ -16,6 +16,7 @@
 #include "base/fd.h"
 #include "base/scratch_folder.h"
 #include "execute/program/link_scan.h"
+#include "execute/program/references.h"
 #include "execute/program/stamp.h"
 #include "execute/program/traps.h"
 #include "execute/rtl/describe_design.h"
@@ -82,20 +83,39 @@ Arguments WithSameShuffle(const Arguments& given) {
   return result;
 }
 
+// Where each function begins that the pass is not known to have read.
+std::set<abi::Address> ForeignFunctionsIn(const ElfFile& program) {
+  std::set<abi::Address> functions;
+  for (const ElfFile::Symbol& symbol : program.symbols) {
+    if (symbol.function) functions.insert(symbol.address);
+  }
+  for (const abi::Range& own : References::In(program).examined)
+    functions.erase(functions.lower_bound(own.begin), functions.lower_bound(std::max(own.end, own.begin + 1)));
+  return functions;
+}
+
 // Code that the pass has not read may write any signal of a model that skips idle logic, so the runtime must be told.
-std::string ScriptForUnseenCode(std::span<const LinkedSection> sections, const Toolchain& toolchain) {
+std::string ScriptForUnseenCode(const ElfFile& program, std::span<const LinkedSection> sections,
+                                const Toolchain& toolchain) {
   if (std::ranges::count(sections, abi::skip::kLastInstanceSection, &LinkedSection::name) == 0) return "";
-  std::set<std::string_view> seen;
+  std::set<std::string_view> seen, trusted;
   for (const LinkedSection& section : sections) {
     if (section.name == abi::skip::kExposedSection) seen.insert(section.file);
   }
+  // A file may have the work of two compilers: after `ld -r`, or as an archive's members of one name.
+  const std::set<abi::Address> foreign = ForeignFunctionsIn(program);
   for (const LinkedSection& section : sections) {
-    if (!section.name.starts_with(".text") || section.range.empty() || !seen.insert(section.file).second) continue;
-    if (!TrustedRanges({&section, 1}, toolchain.SupportFile(""), {}).empty()) continue;
+    if (!section.name.starts_with(".text") || section.range.empty() || trusted.contains(section.file)) continue;
+    const bool has_foreign = foreign.lower_bound(section.range.begin) != foreign.lower_bound(section.range.end);
+    if (seen.contains(section.file) && !has_foreign) continue;
+    if (!TrustedRanges({&section, 1}, toolchain.SupportFile(""), {}).empty()) {
+      trusted.insert(section.file);
+      continue;
+    }
     fmt::print(stderr,
-               "tine-ld: note: this tine-c++ did not compile {}, so the model will compare all its signals, and "
+               "tine-ld: note: this tine-c++ did not compile {}{}, so the model will compare all its signals, and "
                "gain less from skipping idle logic\n",
-               ShortNameOf(section));
+               seen.contains(section.file) ? "all of " : "", ShortNameOf(section));
     return fmt::format("{} = 1;\n", abi::skip::kUnseenCodeSymbol);
   }
   return "";
@@ -142,7 +162,7 @@ Result<int> Link(std::span<const char* const> arguments) {
   const std::string aside = "--dependency-file=" + (scratch.path() / "dependencies").string();
   const Result<Bytes> layout = Inspect(*command.program, [&](const ElfFile& program) -> Result<Bytes> {
     const auto traps = FindTrapsAtLink(program, sections, TrustedRanges(sections, toolchain.SupportFile(""), trusted));
-    const std::string text = TRY(ScriptForTraps(TRY(traps))) + ScriptForUnseenCode(sections, toolchain);
+    const std::string text = TRY(ScriptForTraps(TRY(traps))) + ScriptForUnseenCode(program, sections, toolchain);
     if (!(std::ofstream(script) << text << std::flush)) return FailWithErrno(script);
     return LayoutOf(program);
   });

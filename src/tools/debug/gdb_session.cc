@@ -28,7 +28,8 @@ std::string_view WayToUsersCode(const DebugTarget& target, const Pause& first) {
   if (first.why == Pause::Why::kFailure || first.why == Pause::Why::kEnd) return "stay";
   if (first.is_in_test) return "run_into_test";
   if (first.why == Pause::Why::kStart) return target.task.is_root() ? "run_to_main" : "run_to_closure";
-  return first.why == Pause::Why::kJoined || first.why == Pause::Why::kEvaluated ? "return_from_join" : "stay_in_join";
+  if (first.why == Pause::Why::kEvaluated) return "return_from_evaluation";
+  return first.why == Pause::Why::kJoined ? "return_from_join" : "stay_in_join";
 }
 
 std::string ListCheckpoints(const PastTask& task) {

@@ -126,6 +126,14 @@ def return_from_join():
         run("finish")
 
 
+def return_from_evaluation():
+    """A model that skips idle logic has a last call to make."""
+    return_from_join()
+    if is_going() and "::eval_step" in (gdb.newest_frame().name() or ""):
+        gdb.newest_frame().select()
+        run("finish")
+
+
 def stay():
     """The task is where it was asked to be."""
 
@@ -212,7 +220,7 @@ def go(aim):
             run("reverse-stepi")  # However far, and whichever way, that is.
             arrival = ask("arrival")
             if "after its evaluation" in arrival:
-                return_from_join()
+                return_from_evaluation()
     gdb.write(f"tine: {arrival}\n")
     show_users_frame()
     gdb.execute("display")

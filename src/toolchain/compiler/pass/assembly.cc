@@ -135,7 +135,8 @@ void VouchForCode(llvm::Module& module) {
   ForEachAssembly(module, [&](llvm::CallBase& call, const InlineAsm& assembly) {
     if (has_macros || MayPlaceData(assembly.getAsmString())) may_hold_data.insert(call.getFunction());
   });
-  llvm::MDNode* listed = llvm::MDBuilder(module.getContext()).createPCSections({{abi::kOnlyCodeSection, {}}});
+  llvm::Constant* tag = llvm::ConstantInt::get(llvm::Type::getInt64Ty(module.getContext()), abi::kListsExposedSignals);
+  llvm::MDNode* listed = llvm::MDBuilder(module.getContext()).createPCSections({{abi::kOnlyCodeSection, {tag}}});
   for (llvm::Function& function : module) {
     if (function.isDeclaration() || may_hold_data.contains(&function)) continue;
     function.setMetadata(llvm::LLVMContext::MD_pcsections, listed);
