@@ -72,11 +72,11 @@ def test_a_call_may_evaluate_another_model_or_throw_and_leaks_nothing(tine, both
     assert shares[2] > 50 and text.endswith(", 0 more blocks\n") and ("caught" in text) == (phase == "throws"), (shares, text)
 
 
-def test_gdb_stops_at_a_time_in_the_bench(tine, both):
+def test_at_a_time_one_up_in_gdb_reaches_the_bench(tine, both):
     run = tine.run(both[0], "--", 1, "idle:2000").result["run"]
-    look = ["print (bool) __tine_skip_is_on", "python print('in', gdb.newest_frame().name())"]
+    look = ["print (bool) __tine_skip_is_on", "up", "print level"]
     text = gdb(tine, run, "0", *look, "tine time 101", *look, flags=["--evaluations", "--time", 3001])
-    assert_in_order(text, "= true\n", "in Cycle\n", "= false\n", "in Cycle\n")
+    assert_in_order(text, "$1 = true\n", "$2 = 1\n", "$3 = false\n", "$4 = 1\n")
 
 
 @pytest.mark.parametrize(("stages", "note"), [(2, ""), (64, "tine-c++: note: this model will not skip idle logic: it has coverage\n")])
