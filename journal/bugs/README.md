@@ -322,6 +322,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) | A loop of joins outlasts its `timeout` thousands of times over | fixed |
 | [H771](H771-a-long-heartbeat-hides-an-overrun.md) | A long `TINE_HEARTBEAT_US` hides an overrun | fixed |
 | [H860](H860-private-pages-uncharged-too-soon.md) | A node passes its `--memory` while private pages move to slabs | fixed |
+| [H880](H880-max-failures-aborts-the-second-pass.md) | `--max-failures` aborts the second pass of `--verify` | fixed |
+| [H881](H881-debug-hangs-on-a-hung-command.md) | `tine debug` hangs on a command that hung | fixed |
+| [H882](H882-why-calls-a-failed-test-waiting.md) | `tine why` says that a failed test is waiting | fixed |
 | [H920](H920-a-tools-libraries-in-lib64.md) | A tool whose libraries were in `lib64` could not start | fixed |
 | [H940](H940-two-histories-give-way-to-each-other.md) | After `recover` on an empty disk, two histories of etcd gave way to each other | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |

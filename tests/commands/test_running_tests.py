@@ -113,6 +113,29 @@ def test_a_run_stops_at_its_most_failures_and_counts_no_waived_one(service, comp
     assert service.wait(run).result["status"] == "failed"
 
 
+@pytest.mark.cluster
+def test_the_second_pass_of_verify_does_not_stop_at_the_most_failures(start_cluster, compile_program, tmp_path):
+    """The failure is last in the first pass. It is first in the second, which has no need to wait."""
+    program = compile_program("""
+        #include <tine/tine.h>
+        #include <unistd.h>
+        int main(int argc, char**) {
+          for (volatile long n = 0; argc > 1 && n < 1'000'000'000;) n = n + 1;
+          while (argc == 1 && tine::io::read("gate", 0, 1).at(0) == std::byte{'0'}) usleep(100'000);
+          return argc == 1;
+        }""")
+    cluster = start_cluster(2, "--slots", 2)
+    gate = tmp_path / "gate"
+    gate.write_text("0")
+    tests = write_list(tmp_path, {"fails": [], "passes": ["long"]})
+    running = cluster.start_run("--verify", "--max-failures", 1, "--live", f"gate={gate}", "--tests", tests, program)
+    await_verdicts(cluster, wait_until(running.run_id, "the run is accepted"), passes="passed")
+    with gate.open("r+") as opened:
+        opened.write("1")
+    ended = running.wait()
+    assert (ended.code, ended.result["status"]) == (1, "failed") and "second pass" in cluster.node_logs(), ended
+
+
 def test_a_test_that_waits_for_its_children_can_be_read_and_cancelled(service, compile_program, tmp_path):
     run = service.begin("--tests", write_list(tmp_path, {"forks": ["warn=forking", "fork=2,hang"]}), compile_program(SUBJECT))
     wait_until(lambda: service("logs", run, "--task", "forks").stderr == "constructed\nforking\n", "it has forked")

@@ -1,5 +1,6 @@
 """A test can be debugged while others of its list run, and its page follows it."""
 
+import json
 import random
 
 import pytest
@@ -7,8 +8,10 @@ from test_opening_at_the_error import BENCH
 
 from harness.browser import Browser, start_dashboard
 from harness.debugger import assert_in_order, gdb
+from harness.images import shell_image
 from harness.listed import SUBJECT, write_list
-from harness.live import await_verdicts
+from harness.live import FOR_EVER, await_text, await_verdicts, hung_command
+from harness.processes import wait_until
 from harness.verilated import verilate_text
 from harness.waves import read_wave
 
@@ -64,6 +67,50 @@ def test_gdb_has_the_values_that_a_failed_test_logged(nodes, tine, start_cluster
         assert len(times) == 2 and times[1] in text, text
     finally:
         service.check("cancel", run)
+
+
+def test_gdb_opens_commands_that_have_failed_or_never_end(tine, compile_program, tmp_path):
+    image = [str(shell_image())]
+    tests = {"hangs": hung_command(), "step": {"image": image, "before": f"echo done; {FOR_EVER}"},
+             "fails": {"image": image, "command": "exit 3"}}
+    run = tine.submit("--slots", 3, "--tests", write_list(tmp_path, tests), compile_program(SUBJECT, "-g"))
+
+    def look():
+        assert "exited with code 03" in gdb(tine, run, "fails", "continue")
+        for name, flags in [("hangs", []), ("hangs", ["--process", 100]), ("step", ["--part", "before"])]:
+            assert "sh (100) starts" in gdb(tine, run, name, flags=flags)
+        refused = tine("debug", run, "--task", "hangs", "--end", "--", "-batch")
+        assert refused.code == 2 and "did not end in the run" in refused.stderr, refused
+        bench = tine.start("debug", run, "--task", "step", "--", "-batch")
+        wait_until(lambda: "give --part before" in bench.text_so_far("stderr"), "it says what it waits for")
+        bench.kill()
+
+    try:
+        await_verdicts(tine, run, fails="failed")
+        for name in ["hangs", "step"]:
+            await_text(tine, run, name)
+        look()
+    finally:
+        for name in ["hangs", "step"]:
+            tine.check("cancel", run, "--task", name)
+    tine.wait(run)
+    look()
+
+
+def test_why_takes_a_failed_test_that_is_behind_a_running_one(tine, compile_program, tmp_path):
+    def flags(holds, breaks):
+        tests = write_list(tmp_path, {"holds": holds, "breaks": breaks})
+        return "--name", "job", "--slots", 2, "--tests", tests, compile_program(SUBJECT)
+
+    assert tine.run(*flags([], [])).code == 0
+    run = tine.submit(*flags(["hang"], ["exit=1"]))
+    try:
+        await_verdicts(tine, run, holds="running", breaks="failed")
+        assert json.loads(tine.check("why", run, "--task", "breaks", "--json"))["cause"] == "inputs"
+        refused = tine("why", run, "--task", "holds")
+        assert refused.code == 2 and "its verdict is running" in refused.stderr, refused
+    finally:
+        tine.check("cancel", run)
 
 
 def test_the_page_follows_a_running_test_and_has_a_failed_ones_waveform(tine, compile_program, tmp_path):

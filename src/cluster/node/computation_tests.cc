@@ -6,6 +6,8 @@
 
 namespace tine {
 
+bool HasEveryTestEnded(const RunEntry& run) { return run.verification && run.verification->first_answer; }
+
 ViewsOfTests LookAtTestsOn(Peers& peers, RunId run, std::span<const NodeId> nodes, std::optional<std::uint32_t> only,
                            const TestLook& look) {
   const auto size_of = [](const ViewOfTest& view) {
@@ -42,8 +44,9 @@ Result<TestReply> Computation::Serve(const TestRequest& request) {
                 "finish-upgrade`",
                 std::to_underlying(kLevelOfCommands));
   }
-  const bool has_ended = known.verification && known.verification->first_answer;
-  if (has_ended && request.kind == TestRequest::Kind::kCancel) return TestReply();
+  if (HasEveryTestEnded(known) && request.kind == TestRequest::Kind::kCancel) {
+    return TestReply{.is_cancelled = run_->IsCancelled(request.number)};
+  }
   if (is_only_for_abort_) return Fail(ErrorKind::kUnavailable, "the run is being aborted");
   return tests_.Serve(request);
 }

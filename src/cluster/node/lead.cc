@@ -7,6 +7,7 @@
 #include "base/error_code.h"
 #include "base/threads.h"
 #include "cluster/catalog/upkeep.h"
+#include "cluster/node/computation_tests.h"
 #include "cluster/node/room.h"
 #include "runs/run/run_id.h"
 
@@ -538,7 +539,9 @@ void Lead::Tick(Deadline now) {
     ReleaseText(**running);
     if (ShouldLeave(*catalog_.peers.view(), catalog_.peers.self())) (*running)->run().MoveIfCheap();
     progress = (*running)->run().progress();
-    if (const Result<> going = (*running)->CheckFailures(); !going) AbortSoon(going.error());
+    if (const Result<> going = (*running)->CheckFailures(); !going && !HasEveryTestEnded((*running)->entry())) {
+      AbortSoon(going.error());
+    }
   }
   std::unique_lock lock(mutex_);
   if (catalog_.census.IsInDoubt(known_.entry)) {

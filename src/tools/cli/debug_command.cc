@@ -13,6 +13,7 @@
 #include "tools/cli/output_files.h"
 #include "tools/cli/when_flags.h"
 #include "tools/debug/gdb_session.h"
+#include "tools/replay/task_end.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -97,6 +98,30 @@ Result<> CheckCanStop(SavedRun& saved, const DebugTarget& target) {
       ToString(manifest.id));
 }
 
+// A command that did not end may never, and nor may the `before` of a bench.
+Result<> AllowForNoEnd(PastRun& past, const TaskId& task, std::optional<CommandSession>& command, Console& console) {
+  const RunContext& context = past.context();
+  if (!context.job.tests || task.is_root() || TRY(HasEndedInRun(past, task))) return {};
+  if (!command) {
+    const TestList& list = *TRY(context.test_list->Read(context.job, past.blobs()));
+    const std::uint32_t test = task.AncestorAt(1).number();
+    if (test < list.tests.size() && list.setups[list.tests[test].setup].before) {
+      console.Say("tine: the test's `before` runs first; if that is what hangs, press Ctrl-C and give --part before");
+    }
+    return {};
+  }
+  if (command->choice.at_end) {
+    return Fail(ErrorKind::kBadInput,
+                "task {} did not end in the run, and may never; leave out --end, and then `continue` and press Ctrl-C",
+                task.ToString());
+  }
+  command->choice.has_end = false;
+  if (command->choice.process.empty()) {
+    console.Say("tine: the test did not end, so this is its first process; --process NAME opens another");
+  }
+  return {};
+}
+
 Result<GdbSessionEnd> DebugAfterEvaluation(const TaskMoment& moment, TaskTimeline& timeline, GdbSession session,
                                            Console& console) {
   if (moment.task != session.target.task && session.run_to_end) {
@@ -155,7 +180,8 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
   TRY(CheckWasForked(*saved, session.target.task, console));
   const std::unique_ptr<PastRun> past =
       TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));
-  const std::optional<CommandSession> command = TRY(FindCommandToDebug(*past, session, flags.command, flags.when));
+  std::optional<CommandSession> command = TRY(FindCommandToDebug(*past, session, flags.command, flags.when));
+  TRY(AllowForNoEnd(*past, session.target.task, command, console));
   const GdbSessionEnd end = TRY(command ? DebugCommand(*past, *command) : DebugAt(flags.when, *past, session, console));
 
   if (session.run_to_end) {

@@ -1,7 +1,7 @@
 #include "tools/signals/timeline.h"
 
 #include "base/threads.h"
-#include "runs/run/cancellations.h"
+#include "tools/replay/task_end.h"
 #include "tools/signals/sampler.h"
 
 namespace tine {
@@ -46,18 +46,7 @@ bool TaskTimeline::SoonPassesItsLog() {
 
 Result<> TaskTimeline::CheckHasEnd() {
   const TaskId& id = generations_[0].id;
-  SavedRun& saved = generations_[0].task->past().saved();
-  const bool is_cancelled = id.depth() > 0 && generations_[0].task->past().log().chains().contains(
-                                                  CancellationChainOf(id.AncestorAt(1).number()));
-  if (!is_cancelled && (IsAnswer(saved.manifest().record.status) || saved.StepOf(id))) return {};
-  if (!is_cancelled && id.depth() > 0) {
-    const std::uint32_t child = id.AncestorAt(1).Name().number();
-    for (const Leftover& each : TRY(ReadLeftovers(saved.manifest().record, saved))) {
-      if (child - each.first < each.count && (each.verdict != Leftover::Verdict::kUnfinished || !each.reason.empty()))
-        return {};
-    }
-  }
-  if (SoonPassesItsLog()) return {};
+  if (TRY(HasEndedInRun(generations_[0].task->past(), id)) || SoonPassesItsLog()) return {};
   return Fail(ErrorKind::kBadInput, "task {} did not end in the run, and may never; give a time, with --time or --to",
               id.ToString());
 }

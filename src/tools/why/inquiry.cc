@@ -4,6 +4,7 @@
 
 #include "base/quoted.h"
 #include "tools/report/diagnosis_text.h"
+#include "tools/report/live_tests.h"
 #include "tools/report/morning.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/test_groups.h"
@@ -253,11 +254,20 @@ class Inquiry {
   Explanation explanation_;
 };
 
+// The record of a list that is running has only the tests that have been joined.
+Result<TestCase> AsItIsNow(RunService& service, const SavedJob& saved, TestCase test) {
+  if (!test.is_pending || !saved.list) return test;
+  const LiveRun live = TRY(ReadLiveRun(service, saved.manifest.id));
+  test = TRY(ReadCurrentTests(service, live)).tests.at(test.task.number());
+  if (test.waived) test.failure = std::exchange(test.waived, std::nullopt)->failure;
+  return test;
+}
+
 }  // namespace
 
 Result<Explanation> Explain(RunService& service, RunId run, const std::string& test, const Trials::Options& options) {
   const std::shared_ptr<const SavedJob> saved = TRY(SavedJob::Read(service, run));
-  const TestCase failure = TRY(saved->Find(test));
+  const TestCase failure = TRY(AsItIsNow(service, *saved, TRY(saved->Find(test))));
   if (!failure.failure) {
     return Fail(ErrorKind::kBadInput, "the test {} of run {} has not failed: its verdict is {}",
                 Quoted(failure.label()), ToString(run), ToString(failure.verdict()));

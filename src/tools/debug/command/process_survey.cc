@@ -61,6 +61,7 @@ bool ProcessSurvey::Add(const abi::command::Stop& stop, const std::string& name)
       life.name = name;
       life.start = deed.landmark;
       loads_[name].push_back(deed);
+      if (!choice_.has_end && (choice_.process.empty() || stop.process == wanted_id_)) return true;
       return !choice_.at_end && !wanted_id_ && name == choice_.process.substr(0, kNameBytes);
     case Why::kPrints:
       // A `tee` prints it later than the simulator, and a compiler may have written it to a file earlier.

@@ -14,6 +14,7 @@ struct ProcessChoice {
   std::string process;     // A name or a number. If it is empty, the one that failed.
   bool at_end = false;     // Rather than at the start of its program.
   std::string error_line;  // The test's first, if it has one.
+  bool has_end = true;     // Otherwise no process has failed, and nothing may wait for the test's end.
 };
 
 // Whether every replay has that stop.
