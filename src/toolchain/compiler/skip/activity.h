@@ -11,8 +11,7 @@
 
 namespace tine::skip {
 
-// It has no measurements, and guesses that the signals of one instance change together. A profile of a real run belongs
-// in OfRtlName. See journal/skipping.md for what that would gain.
+// It guesses that the signals of one instance change together. Measurements did little better: see journal/skipping.md.
 class ActivityProfile {
  public:
   // Nothing, for a temporary that belongs to no instance.
