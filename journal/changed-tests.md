@@ -945,6 +945,9 @@ These two are no fault tests, and have had no second reader:
 |---|---|
 | `JobQueue.SlotsAreFilledAgainAfterAnyFaultOfAnyNode` | Its body is now a function, which a second test calls with more nodes. Its seeds, sizes and limits are the same |
 | `test_one_that_nobody_can_dial_says_so` | No longer expected to fail (H682) |
+| `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` | Its body is now a function too, for the test of H945. Its seeds, sizes and limits are the same |
+
+A second reader found the first two as strict as before.
 
 `tine debug` now [opens a command](gdb-on-commands.md), on purpose. These are no fault tests:
 

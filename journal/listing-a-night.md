@@ -44,7 +44,8 @@ about a third of a core each, with over a thousand sleeping tests, and that was 
 
 The reproducer still fails. It counts all of etcd's requests around one `ls`, the cluster's own too, and allows 100. It counted 204. etcd's log showed that most were not the command's: nodes that start together made their indexes' rounds and audits
 at the same moments for ever after, up to 200 requests at once. With a phase for each node, by its id, the count was 63 in one run. That was taken back, since `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` then failed:
-it seems to pass only because a round falls within its limit. An index that also caught up on each change of the view might mend both.
+it passed only when a round fell within its limit ([H945](bugs/H945-repair-waits-for-a-round.md)). With that mended, the phases were tried again, and repair was prompt on 400 seeds of 400.
+They were taken back once more: with the new timing, seed 12 of `WholeNodes.KeepThemUnderUncleanFaults` met the first cause of [NSI1](bugs/NSI1-a-cut-off-node-keeps-a-spare-copy.md), which must be mended first.
 
 ## Wrong guesses
 

@@ -198,6 +198,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W713](W713-after-finds-files-of-one-age.md) | `after` finds files that are all of one age | fixed |
 | [W714](W714-a-steps-link-to-an-old-file-is-evidence.md) | A step's link to an old file satisfies `logs` and `expect` | fixed |
 | [W715](W715-a-write-through-a-link-misses-its-file.md) | A bench's write through a link of `before` misses the file | fixed |
+| [W946](W946-a-copied-time-is-1970.md) | A file to which a bench copies another's time looks oldest to `after` | fixed |
 | [W960](W960-renamed-files-look-new-to-after.md) | `after` finds some files newer than they are | fixed |
 | [W962](W962-a-night-is-its-own-baseline.md) | A gate could pass by comparing a night with itself | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
@@ -324,6 +325,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H860](H860-private-pages-uncharged-too-soon.md) | A node passes its `--memory` while private pages move to slabs | fixed |
 | [H920](H920-a-tools-libraries-in-lib64.md) | A tool whose libraries were in `lib64` could not start | fixed |
 | [H940](H940-two-histories-give-way-to-each-other.md) | After `recover` on an empty disk, two histories of etcd gave way to each other | fixed |
+| [H945](H945-repair-waits-for-a-round.md) | Repair of a new run waits for the index's next round | fixed |
+| [H947](H947-recover-waits-for-its-own-witnesses.md) | On three nodes, `recover` from an empty disk waits 90 s and fails | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

@@ -5,7 +5,7 @@ import random
 import time
 
 from harness.images import image_of
-from harness.listed import SUBJECT, write_list
+from harness.listed import SUBJECT, by_name, write_list
 
 NAMES = "abcdefg"
 OLD = 1_500_000_000
@@ -101,3 +101,21 @@ int main() {
 def test_the_files_of_a_shared_boot_are_older_than_a_tests(tine, tmp_path, compile_program):
     found = run_list(tine, tmp_path, compile_program(BOOTS), {"t": []}, branch_at="call")
     assert found["t"] == {"a": 0, "b": 0, "e": 1, "c": 2, "g": 3, "d": 4}
+
+
+COPIES_A_TIME = """
+#include <filesystem>
+#include <fstream>
+int main() {
+  for (const char* name : {"c", "d"}) std::ofstream(name) << 1;
+  std::filesystem::last_write_time("d", std::filesystem::last_write_time("c"));
+}"""
+
+
+def test_a_bench_that_copies_a_files_time_fails_by_name_if_it_has_an_after(tine, tmp_path, compile_program):
+    """W946."""
+    listed = write_list(tmp_path, {"early": {"before": "true"}, "late": {"after": "true"}}, image=str(image_of("stat")))
+    ran = tine.run("--tests", listed, compile_program(COPIES_A_TIME))
+    told = by_name(tine, ran.result["run"])
+    assert told["early"]["verdict"] == "passed"
+    assert told["late"]["verdict"] == "failed" and "/d to the start of 1970" in told["late"]["reason"]

@@ -107,6 +107,20 @@ def test_an_etcd_that_starts_over_on_an_empty_disk_does_not_pass_for_a_new_clust
     assert_kept(cluster, before, cluster.run(HELLO))
 
 
+def test_one_recover_is_enough_for_an_empty_disk_among_three(start_cluster):
+    """H947."""
+    cluster = start_cluster(3, *SMALL)
+    before, send = cluster.run(HELLO), sender(cluster)
+    send(signal.SIGSTOP, "n1", "n2")
+    cluster.destroy("n0")
+    cluster.restart("n0")
+    cluster.check("cluster", "recover")
+    assert cluster("submit", HELLO).code == 4
+    send(signal.SIGCONT, "n1", "n2")
+    wait_until(lambda: cluster("ls").code == 0, "every node has been heard", timeout_s=90)
+    assert_kept(cluster, before, cluster.run(HELLO))
+
+
 def test_members_that_are_away_after_recover_are_not_drained_and_are_still_waited_for(start_cluster):
     cluster = start_cluster(7, *SMALL)
     for node_id in "n0", "n1", "n2":

@@ -121,6 +121,8 @@ std::chrono::nanoseconds Repairer::Survey() {
       if (std::ranges::count(own, shard) > 0) short_runs += static_cast<std::int64_t>(runs.CountShort(*view));
     });
   }
+  // It saw the view before the indexes had caught up, so it has asked no holder about the newest runs.
+  if (!shards.empty()) catalog_.indexer.OnViewChanged();
   short_runs_ = is_complete ? short_runs : -1;
   queue_.Plan(backlog, *view, /*memory_bytes=*/32 * BufferBytes(32 << 20));  // An eighth of --memory.
   backlog_ = backlog.runs.size() + backlog.put_off.size();

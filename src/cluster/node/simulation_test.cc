@@ -253,20 +253,32 @@ const RunEntry& SaveOneRun(SimulatedCluster& cluster, std::uint64_t seed) {
 }
 
 // It is paused as it hears that a holder has come back, and would keep its lease for 3.75 s at the least.
+void CheckRepairWithoutSteward(SimulatedCluster& cluster, std::uint64_t seed) {
+  const RunEntry& entry = SaveOneRun(cluster, seed);
+  const NodeId steward =
+      *First(PlacementKey{std::to_underlying(entry.id) % RunTable::kShards}, cluster.config().AllNodes());
+  const Member holder =
+      *std::ranges::find_if(entry.results()->holders, [&](const Member& member) { return member.node != steward; });
+  cluster.Crash(holder.node, 1s);
+  cluster.disk(holder.node).Empty();
+  cluster.RunFor(1s);
+  cluster.Pause(steward, 1min);
+  const auto is_repaired = [&] { return std::ranges::count(entry.results()->holders, holder) == 0; };
+  if (!cluster.RunUntil(is_repaired, 3700ms)) cluster.Breach("repair waited for the steward");
+}
+
 TEST(WholeNodes, RepairDoesNotWaitForTheLeaseOfASilentSteward) {
   ForEachSeed(10, [](std::uint64_t seed) {
+    Check(seed, 9, [&](SimulatedCluster& cluster) { CheckRepairWithoutSteward(cluster, seed); });
+  });
+}
+
+// H945. The run is saved at any moment between two rounds of the indexes.
+TEST(WholeNodes, RepairDoesNotWaitForAnIndexsNextRound) {
+  ForEachSeed(20, [](std::uint64_t seed) {
     Check(seed, 9, [&](SimulatedCluster& cluster) {
-      const RunEntry& entry = SaveOneRun(cluster, seed);
-      const NodeId steward =
-          *First(PlacementKey{std::to_underlying(entry.id) % RunTable::kShards}, cluster.config().AllNodes());
-      const Member holder =
-          *std::ranges::find_if(entry.results()->holders, [&](const Member& member) { return member.node != steward; });
-      cluster.Crash(holder.node, 1s);
-      cluster.disk(holder.node).Empty();
-      cluster.RunFor(1s);
-      cluster.Pause(steward, 1min);
-      const auto is_repaired = [&] { return std::ranges::count(entry.results()->holders, holder) == 0; };
-      if (!cluster.RunUntil(is_repaired, 3700ms)) cluster.Breach("repair waited for the steward");
+      cluster.RunFor(5s + (seed % 20 * 250ms));
+      CheckRepairWithoutSteward(cluster, seed);
     });
   });
 }

@@ -191,6 +191,31 @@ TEST(JobQueue, NodesGetOffersThoughTheirRelayCannotReachTheAccountant) {
   });
 }
 
+// Up to four relays at once are killed, paused or cut off from the accountant, for the rest of the test.
+TEST(JobQueue, SharesAndUrgentJobsDoWithoutSeveralRelays) {
+  simulation::ForEachSeed(2, [](std::uint64_t seed) {
+    const std::uint32_t nodes = 70 + (seed * 7 % 30);
+    const auto accountant = NodeId(nodes - 1);
+    Farm cluster(seed, nodes, 2);
+    cluster.SubmitList(std::vector<Duration>(4 * nodes, 1h), {.user = "ann"});
+    cluster.RunFor(10s);
+    for (std::uint64_t left = 1 + cluster.Below(4); left > 0; --left) {
+      const auto relay = NodeId(nodes - 2 - cluster.Below(32));
+      const std::uint64_t kind = cluster.Below(4);
+      if (kind == 0) cluster.Crash(relay, 1h);
+      if (kind == 1) cluster.Pause(relay, 1h);
+      if (kind == 2) cluster.CutOneWay(relay, accountant, 1h);
+      if (kind == 3) cluster.CutOneWay(accountant, relay, 1h);
+    }
+    EXPECT_LT(cluster.TimeOfUrgentJob({.user = "bob"}), 15s);
+    const Job& job = cluster.SubmitList(std::vector<Duration>(4 * nodes, 1h), {.user = "cy"});
+    cluster.RunFor(20s);
+    const Duration before = job.computed;
+    cluster.RunFor(10s);
+    EXPECT_NEAR((job.computed - before) / (2 * nodes * 10.0s), 0.5, 0.05);
+  });
+}
+
 TEST(JobQueue, ALongListIsFoundByNodesThatWereBusyOrDownWhenItBegan) {
   Farm cluster(1, 200, 1);
   for (std::uint32_t id = 100; id < 199; ++id) cluster.Crash(NodeId{id}, 20s);

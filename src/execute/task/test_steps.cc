@@ -64,6 +64,20 @@ std::optional<std::string> FindWrittenHardLink(const StepRecord& before, const a
   return reason;
 }
 
+// A bench reads zero as each file's time, so one that copies a time would make a file older than it is on Linux.
+std::optional<std::string> FindZeroTime(std::string_view of_bench, const PassedFiles& passed) {
+  const std::string zero = {abi::PassedName::kPast, '0'};
+  std::optional<std::string> reason;
+  ForEachPassedName(of_bench, [&](const abi::PassedName& name) {
+    if (reason || name.kind != kDated || name.target != zero || !passed.files.contains(std::string(name.path))) return;
+    reason = fmt::format(
+        "set the time of {} to the start of 1970, which it reads as every file's, so `after` cannot tell its age\n"
+        "do not copy one file's time to another",
+        name.path);
+  });
+  return reason;
+}
+
 }  // namespace
 
 TestSteps::TestSteps(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host, OutFiles& files,
@@ -285,6 +299,9 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
   }
   const auto is_written = [&](const std::string& path) { return written.contains(path); };
   if (const auto reason = FindWrittenHardLink(before, is_written)) misuse = "the bench " + *reason;
+  if (const auto reason = FindZeroTime(of_bench, passed); reason && test_.setup().after) {
+    misuse = "the bench " + *reason;
+  }
   for (const auto& [path, link] : LentLinks(before)) {
     const auto copy = passed.files.find(path);
     if (copy == passed.files.end()) continue;

@@ -142,6 +142,10 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
     if (best.state == etcd::Candidate::State::kVoting) {
       if (!ordered) return std::nullopt;
       if (is_ready(*std::ranges::find(reports, best.node, &NodeReport::id))) return *ordered;
+      // One with an empty disk cannot tell that etcd has gone back, so it waits for the witnesses that are away.
+      if (best.node == *ordered && !WitnessesOf(client.cluster).empty()) {
+        std::ignore = Ask(client, best.node, RecoverEtcd{best.has_log});
+      }
     } else if (best.state == etcd::Candidate::State::kStartingOver) {
       ordered = best.node;
     } else if (Result<NodeId> taken = Ask(client, best.node, RecoverEtcd{best.has_log}); taken || !ordered) {
