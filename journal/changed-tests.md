@@ -945,6 +945,9 @@ These two are no fault tests, and have had no second reader:
 |---|---|
 | `JobQueue.SlotsAreFilledAgainAfterAnyFaultOfAnyNode` | Its body is now a function, which a second test calls with more nodes. Its seeds, sizes and limits are the same |
 | `test_one_that_nobody_can_dial_says_so` | No longer expected to fail (H682) |
+| `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` | Its body is now a function too, for the test of H945. Its seeds, sizes and limits are the same |
+
+A second reader found the first two as strict as before.
 
 `tine debug` now [opens a command](gdb-on-commands.md), on purpose. These are no fault tests:
 
@@ -952,6 +955,8 @@ These two are no fault tests, and have had no second reader:
 |---|---|
 | `test_looking_inside_a_command_is_refused_by_name` and the test of failed steps no longer expect `debug` to be refused | `test_gdb_on_commands.py` opens both. `peek`, `blame` and `wave` are still refused |
 | `test_reports_offer_gdb_for_a_bench_and_not_for_a_command` is now `..._for_a_command_as_for_a_bench` | Each report must offer `tine debug` for both. The page's `verb` is gone |
+
+A second reader found all three as strict as before. Each refusal that went has a test that opens that case, and the others keep their exit codes and words.
 
 ## Release 0.7.0: JUnit that CI servers read
 
@@ -983,3 +988,9 @@ With [running tests that can be read](live-tests.md):
 |---|---|
 | `test_an_ended_tests_text_can_be_read_while_others_run` expects the running test's text, in place of the refusal "has not ended" | That is the new behaviour. The refusal of a test that does not exist is as it was |
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `debug` for a failed test while its run goes on, and `debug`, `cancel` and `logs --follow` for a running one, where it expected nothing | Those now work. Each is still pasted and must succeed; the running test's are tried on a second run, since the cancel ends it |
+
+## What a replay of one task may leave out
+
+| Change | Why it is as strict |
+|---|---|
+| The outside judge's P44 accepts "not compared" only for an append or a conflict that its model has. Its P10, P35 and P37 no longer take just those replies for a denial | P44 accepted any omission. The others failed on the exit code 2 that replay.md promises. See [the runs](promise-runs.md#commands-steps-transient-nodes-and-the-tools-of-a-night) |
