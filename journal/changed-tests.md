@@ -945,6 +945,9 @@ These two are no fault tests, and have had no second reader:
 |---|---|
 | `JobQueue.SlotsAreFilledAgainAfterAnyFaultOfAnyNode` | Its body is now a function, which a second test calls with more nodes. Its seeds, sizes and limits are the same |
 | `test_one_that_nobody_can_dial_says_so` | No longer expected to fail (H682) |
+| `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` | Its body is now a function too, for the test of H945. Its seeds, sizes and limits are the same |
+
+A second reader found the first two as strict as before.
 
 `tine debug` now [opens a command](gdb-on-commands.md), on purpose. These are no fault tests:
 
@@ -976,6 +979,8 @@ None is a fault test. See [skipping.md](skipping.md).
 | Change | Why |
 |---|---|
 | The six planted bugs of `test_random_chips.py` are in `planted.cpp`, and lie about a function's description | They wrapped `before` and `after`, which are gone. Five are the same bugs. In place of each chunk's first reader, a third of all reads is now left out. The comparison must catch all six, and the audit three, as before |
+
+A second reader found five as strict as before. **The sixth was coarser**, since a large chunk lost many reads at once. A seventh bug now leaves out only each chunk's first read, and both the comparison and the audit must catch it.
 
 With [running tests that can be read](live-tests.md):
 

@@ -201,6 +201,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W715](W715-a-write-through-a-link-misses-its-file.md) | A bench's write through a link of `before` misses the file | fixed |
 | [W810](W810-gdb-shows-another-source.md) | Gdb shows a source that is not the run's, and says nothing | fixed |
 | [W812](W812-no-symbols-under-the-dynamic-linker.md) | A program that a wrapper gives to the dynamic linker has a false backtrace | fixed |
+| [W825](W825-foreign-code-in-a-shared-file-is-not-seen.md) | A model slept through writes by another compiler's code that shared a file with Tine's | fixed |
+| [W946](W946-a-copied-time-is-1970.md) | A file to which a bench copies another's time looks oldest to `after` | fixed |
 | [W960](W960-renamed-files-look-new-to-after.md) | `after` finds some files newer than they are | fixed |
 | [W962](W962-a-night-is-its-own-baseline.md) | A gate could pass by comparing a night with itself | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
@@ -328,8 +330,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H861](H861-a-share-includes-the-node-s-own-memory.md) | State that fits a fresh node can miss a used one | a limit |
 | [H862](H862-a-run-sleeps-through-its-timeout.md) | A run that waits for memory sleeps through its `--timeout` | fixed |
 | [H863](H863-the-peak-counts-what-is-set-aside.md) | `peak_memory_bytes` can be above `--memory` | a limit |
+| [H880](H880-max-failures-aborts-the-second-pass.md) | `--max-failures` aborts the second pass of `--verify` | fixed |
+| [H881](H881-debug-hangs-on-a-hung-command.md) | `tine debug` hangs on a command that hung | fixed |
+| [H882](H882-why-calls-a-failed-test-waiting.md) | `tine why` says that a failed test is waiting | fixed |
 | [H920](H920-a-tools-libraries-in-lib64.md) | A tool whose libraries were in `lib64` could not start | fixed |
 | [H940](H940-two-histories-give-way-to-each-other.md) | After `recover` on an empty disk, two histories of etcd gave way to each other | fixed |
+| [H945](H945-repair-waits-for-a-round.md) | Repair of a new run waits for the index's next round | fixed |
+| [H947](H947-recover-waits-for-its-own-witnesses.md) | On three nodes, `recover` from an empty disk waits 90 s and fails | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -388,6 +395,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B813](B813-gdb-misses-an-error-line.md) | `debug --end` passes over an error line that was written at an offset | fixed |
 | [B814](B814-gdbs-copies-stay.md) | The copies of a command's files outlast a closed terminal | fixed |
 | [B820](B820-an-exception-leaks-a-chunks-temporaries.md) | Under `-ftine-skip`, an exception through a model leaked its temporaries | fixed |
+| [B826](B826-gdb-stops-inside-a-skipping-model.md) | At a time, gdb stopped inside a model that skips idle logic | fixed |
 | [B840](B840-a-broken-night-spoils-the-order.md) | A broken or cancelled night spoils the next night's order | fixed |
 | [B841](B841-a-commands-time-counts-as-stalled.md) | `tine profile` counts a command's time as stalled | fixed |
 | [B842](B842-a-small-loss-keeps-a-round-at-home.md) | A loss of a hundredth in one round keeps all of the next on one node | fixed |
