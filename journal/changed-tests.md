@@ -969,7 +969,7 @@ None is a fault test. Each follows a change that was made on purpose; see [junit
 | `test_a_junit_report_may_be_larger_than_memory` demands both ends of each of 50 texts, and 27 to 30 MB in all. It demanded all 50 MB | The file is now under 30 MB. The workload and the bound on memory are the same, but the report alone no longer nears that bound |
 
 A second reader found the first two changes as strict as before. **The third was weaker, and has been mended**: a writer that held the whole report would have passed.
-The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB. That edit has had no reader but its author.
+The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB.
 The same reader found the changes to the page's offered commands, to `terminal.py` and to the refusals of `debug` right, and no weaker.
 
 ## The runtime calls a model's chunks
@@ -994,3 +994,14 @@ With [running tests that can be read](live-tests.md):
 | Change | Why it is as strict |
 |---|---|
 | The outside judge's P44 accepts "not compared" only for an append or a conflict that its model has. Its P10, P35 and P37 no longer take just those replies for a denial | P44 accepted any omission. The others failed on the exit code 2 that replay.md promises. See [the runs](promise-runs.md#commands-steps-transient-nodes-and-the-tools-of-a-night) |
+
+## A stopped test keeps its text
+
+| Test | Change |
+|---|---|
+| `test_what_is_kept_is_true_and_includes_what_was_shown`, a fault test | Ended tests must still have exactly the whole run's files. A stopped test had to have none, and may now have a true start of its own. The faults and seeds are the same |
+| `test_a_cancelled_run_has_each_tests_own_file_and_no_others` | The hung test may leave its two logs, both empty |
+| `test_the_first_pass_is_kept_on_small_disks_too` | It waited 120 s for a first pass of six slow tests, which may share one slot. On one Xeon each took over 20 s, natively too. Each saved test now has that wait. The workload and the assertion are the same |
+| `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` | Its body is a function, which a second test calls too. Its seeds and limits are the same |
+
+A second reader found each as strict, after narrowing the first to the list's own tests. The JUnit report's test of memory and the outside judge's P44, above, have had a second reader too.

@@ -44,4 +44,5 @@ The last row is a trial that applied the lower limits to every function, and dro
 ## What is left
 
 - `-fstandalone-debug` repeats every class in every object: 10 MB and 2.5 s for each. Without it, the link would have to find the model's types in other objects, and gdb would need one definition of `std::string`.
+- gdb loses some locals of a long method sooner. A tester found one `int` optimised out at two stops of three, where it had been shown.
 - A long function always marks its stores, as a cold one does. That removes no path, and adds none.

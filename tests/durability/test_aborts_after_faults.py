@@ -35,11 +35,12 @@ int main(int, char** argv) {
 }"""
 
 
-def await_saved(cluster, run, tasks):
-    def saved():
-        return max(map(int, re.findall(f"run {run}: its progress is saved, with (\\d+) tasks", cluster.node_logs())), default=0)
+def count_saved(cluster, run):
+    return max(map(int, re.findall(f"run {run}: its progress is saved, with (\\d+) tasks", cluster.node_logs())), default=0)
 
-    wait_until(lambda: saved() >= tasks, f"{tasks} tasks are saved")
+
+def await_saved(cluster, run, tasks):
+    wait_until(lambda: count_saved(cluster, run) >= tasks, f"{tasks} tasks are saved")
 
 
 def cancel(cluster, run, *flags):
@@ -186,6 +187,9 @@ def test_a_test_is_saved_before_it_is_shown_on_small_disks_too(small_disks, subm
 def test_the_first_pass_is_kept_on_small_disks_too(small_disks, submit):
     tests = {f"t{i}": "slow" for i in range(6)} | {"many": "many"}  # So many files are flushed early.
     run = submit(small_disks, tests, "--verify")
+    # The first pass may have one slot, and a slow test takes over 20 s on some processors. So each has its own wait.
+    for count in range(1, len(tests)):
+        wait_until(lambda: "second pass" in small_disks.node_logs() or count_saved(small_disks, run) >= count, f"{count} are saved")
     wait_until(lambda: "second pass" in small_disks.node_logs(), "the second pass has begun")
     assert words(cancel(small_disks, run)) == tests
 

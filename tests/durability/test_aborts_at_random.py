@@ -93,4 +93,6 @@ def test_what_is_kept_is_true_and_includes_what_was_shown(seed, tine, start_clus
     outcome, kept = place.wait(run), ended(place, run)
     assert outcome.result["status"] == "aborted", outcome
     assert shown.items() <= kept.items() <= truth.items(), outcome
+    of_stopped = {name: outcome.files.pop(name) for name in list(outcome.files) if name.split("/")[0] in tests.keys() - kept.keys()}
     assert outcome.files == {name: data for name, data in whole.files.items() if name.split("/")[0] in kept}
+    assert all(name in whole.files and whole.files[name].startswith(data) for name, data in of_stopped.items()), of_stopped

@@ -80,4 +80,6 @@ def test_a_cancelled_run_has_each_tests_own_file_and_no_others(start_cluster, tm
     run = cluster.submit("--tests", write_list(tmp_path, {"ends": ["1", "70000"], "hangs": []}), compile_program(WRITER))
     wait_until(lambda: by_name(cluster, run).get("ends", {}).get("verdict") == "passed", "the first test has passed")
     cluster.check("cancel", run)
-    assert sorted(cluster.wait(run).files) == ["ends/points", "ends/stderr.log", "ends/stdout.log"]
+    files = cluster.wait(run).files
+    assert {files.pop(f"hangs/{log}", b"") for log in ("stderr.log", "stdout.log")} == {b""}  # If it had begun, it keeps those.
+    assert sorted(files) == ["ends/points", "ends/stderr.log", "ends/stdout.log"]
