@@ -17,7 +17,69 @@ The native work was scaled by the speed of a test of 0.2 s that ran every 3 s. W
 A test's `cpu_seconds` include its node's paging and checkpoints. So each list is credited only with the share that its profile gives to the program. That found [B841](bugs/B841-a-commands-time-counts-as-stalled.md).
 Each of Tine's nights now first runs the peer on the same tests, so both nights are checked. One test in 64 fails by its checksum, so verdicts are compared too. The accounts gained the kernel's threads, and what the host withholds.
 
-**There is no quiet account yet.** The one attempt failed in the peer's night, since `make bench-packages` did not install Icarus. All below is from the simulator, or from a host of 32 cores at a load of 30 to 90.
+## The first quiet nights
+
+Commit db5c38b35, on a quiet AMD EPYC of 32 cores, with `--scale 0.25 --seed 1` and default flags: 16 nodes of 2 slots, and steady faults. Each night ran once, just after its peer's.
+All 1,223 tests, of which 12 and 11 fail, and 9 jobs that fork gave their native answers.
+
+Seed 2 was stopped in Tine's first night, when the 343 s that were left for it and its peer ran out. It gave no figures, and its answers were not checked.
+So the means of three seeds are missing. The steps `branched` and `peer-listed` have still never been completed, and the builds' times were not taken apart.
+
+| | First night | With history |
+|---|---|---|
+| GNU parallel: time; useful; faults | 206.1 s; 0.678; 10 | 170.1 s; 0.927; 9 |
+| Tine: time; useful; faults | 213.4 s; 0.637; 11 | 160.4 s; 0.842; 8 |
+| Time over the peer's; the target is 0.40 with history | 1.036 | 0.943 |
+| Efficiency; the targets are the peer's, and 0.92 | 0.629 | 0.840 |
+| Processor time over native: tests; jobs that fork | 0.966; 1.066 | 0.853; 1.014 |
+| The median job ends | 83 s | 110 s |
+| Urgent jobs: how many; median; slowest | 54; 0.68 s; 3.15 s | 41; 0.82 s; 1.99 s |
+| Tasks preempted; resumed | 103; 117 | 138; 130 |
+| GB sent by standing nodes; of which checkpoints | 11.1; 6.2 | 17.2; 12.3 |
+| **Core-seconds** | | |
+| Tests' code | 3,449 | 3,462 |
+| The code of jobs that fork | 905 | 860 |
+| Lost work, and the rest of sandboxes | 189 | 174 |
+| Checkpoints, without the network | 23 | 32 |
+| Nodes' other work | 359 | 340 |
+| etcd | 137 | 111 |
+| Clients; the benchmark; the kernel's threads; withheld | 14; 10; 11; 11 | 12; 8; 10; 9 |
+| Idle: on a node that is down; at the end; otherwise | 96; 1,583; 40 | 79; 6; 23 |
+| Unaccounted | -7 | 1 |
+
+**Every target is missed.** Efficiency is meant to be judged with `--native clang`, but it cannot pass the useful share, which already falls short.
+
+**The 0.94 is no win.** Both nights have like work, and Tine's tests took the same time in each. But the peer's work took 4,470 core-seconds in the first and 5,050 in the second, for a cause that was not found.
+At its first night's speed, its second would have taken 151 s, and the ratio would be 1.06.
+
+### Why the ratio is near 1
+
+A scheduler can only tie with a peer that keeps 93% of the cores useful. The target of 0.40 needs tests that cost less, which was to come from [skipping](skipping.md).
+The night's SoC is too small and too busy for that. It has under 1,000 signals, so it gets the ordinary build, and forcing it to skip gains nothing.
+What remains is clang's `-O2` against g++'s `-Os`, which gave 0.85 to 0.97, and Tine's own work uses that up. The chip was not changed to suit the product.
+With no loss at all, Tine's 4,322 useful core-seconds would take 135 s, or 0.79 of the peer's time.
+
+### The three largest losses
+
+None of these remedies has been tried on this night.
+
+| Loss | What is known | What would remove it |
+|---|---|---|
+| The first night's tail, 23% | One list ran for 52 s after all other jobs had ended. The peer has such a tail too | Knowing the lengths: with history it is 0.1%, and a `cost` gives the same knowledge. Without either, [keeping short tasks for the end](#the-first-night) gains about 0.05 in a model |
+| Nodes and etcd, 7.6 and 9.4% | Nodes' other work is about 350 core-seconds whether 11 or 17 GB are sent. On four nodes without faults the share was [5.1%](#nodes) | Fewer nodes with more slots, and longer tests, should thin it out. To cut it, first profile sixteen nodes, since that of four shows no single large item |
+| Lost work and the rest of sandboxes, about 3% | The account does not tell its parts apart. Over 100 tasks are preempted, and a killed node loses up to 30 s of each test | Fewer preemptions, and checkpoints at the rate at which nodes fail. The estimates below give under 1% for both |
+
+### Is the comparison fair?
+
+| Favours | |
+|---|---|
+| The peer | It has no urgent jobs or polls, keeps one copy of its logs and never syncs. It learns of a killed node at once. Its useful time includes system time. Its storm, tree and table may use all the host's cores from one slot |
+| Tine | The peer loses all of a killed test, and cannot split a data-heavy job. On a first night it starts those last, which at this scale can make its tail |
+
+Tests' verdicts and files are compared whole, and so are the answers of jobs that fork. An urgent job's answer is only checked to be plausible, and a poll only to succeed.
+One of those that fails counts as an endless wait, and does not stop the benchmark. The seed does not fix the order in which Tine's jobs are submitted.
+
+All that follows is from the simulator, or from a host of 32 cores at a load of 30 to 90.
 
 ## What a night teaches
 
