@@ -319,18 +319,18 @@ because it already had lists, checkpoints and power cuts. The host had 32 cores 
 | 9701 | 0830c409 | 5 | `brief,leads,disks,lists`; `--lists --medley --nights` | 18; 1,463; 93 | **P10, P35 and P37 failed**, and the judge was wrong: see below. Judged again, all held |
 | 9702 | d1afd84c | 5, and 3 transient | `suites,transients`; `--suites 2` | 11; 2,020; 74 and 76 | All held but P152, since that commit could not yet read a running test |
 | 9703 | d1afd84c | 12 | `seven,seats,queue`; `--suites 1` | 31; 2,444; 117 and 83 | Likewise. Two seats moved, and all 72 queued lists ended |
-| 9704 | 6d0dba2f | 6, with real disks | `suites,power,disks,severe`; `--suites 2` | 16; 2,907; 96 and 79 | Likewise, with the whole audit |
+| 9704 | edb9f238 | 6, with real disks | `suites,power,disks,severe`; `--suites 2` | 16; 2,907; 96 and 79 | Likewise, with the whole audit |
 | 9705 | Running tests, before they were merged | 5 | `suites,leads`, with more cancels; `--suites 1` | 14; 1,466; 41 and 26 | All held |
 | 9706 | The same | 5 | Tests that are set back, cancelled or aborted; `--suites 1` | 5; 1,044; 28 and 15 | **Four stopped tests kept less text than they had shown**: [L970](bugs/L970-a-stopped-test-can-keep-less-than-was-shown.md). P156 failed too, since that build had no `tine coverage` |
-| 9707 | e89dfaad | 5 | `all`; `--medley --owning --outsiders` | 24; 6,037; 449 | All held, with the whole audit |
-| 9708 | 6bf5acab | 6, and 2 transient | `suites,transients,disks`; `--suites 2` | 9; 2,037; 53 and 51 | All held |
+| 9707 | 86e66d99 | 5 | `all`; `--medley --owning --outsiders` | 24; 6,037; 449 | All held, with the whole audit |
+| 9708 | 1fe32105 | 6, and 2 transient | `suites,transients,disks`; `--suites 2` | 9; 2,037; 53 and 51 | All held |
 
 The others had `--short-audit`. In 9702 to 9708, tests of suites went on from a checkpoint 117 times, and 2,593 children were scouted. Nothing shows how many forks ran inline.
 
 **What `replay --task` may leave out.** P44's check took any "not compared" for a match, while those of P10, P35 and P37 took every one for a denial. All four now accept just an append that the model
 has for that task, or the text and files of the task whose join the model says conflicts.
 
-**That the checks can fail.** `doctor.py`'s lies were caught by each of the 27 new checks and parts, and by the stricter P44. Then [eight bugs](../tests/planted/suites/tools.patch) were planted in 6bf5acab at once, and seed 9709 ran with no faults.
+**That the checks can fail.** `doctor.py`'s lies were caught by each of the 27 new checks and parts, and by the stricter P44. Then [eight bugs](../tests/planted/suites/tools.patch) were planted in 1fe32105 at once, and seed 9709 ran with no faults.
 Seven were caught, by P147 to P150 and P152 to P154. **The one for P156 was missed**: it shows only in the coverage of an aborted run that has a failed bench. No bug was planted in the product for P140 to P146, P151 or P155.
 
 **The simulator**, at 0830c409. Of 1,500 unclean seeds from 7100000, three failed, and none with a wrong answer. In 7100850 a node does not let go of a spare copy, which is NSI1's symptom.

@@ -19,7 +19,7 @@ Each of Tine's nights now first runs the peer on the same tests, so both nights 
 
 ## The first quiet nights
 
-Commit db5c38b35, on a quiet AMD EPYC of 32 cores, with `--scale 0.25 --seed 1` and default flags: 16 nodes of 2 slots, and steady faults. Each night ran once, just after its peer's.
+Commit 1bb234a7d, on a quiet AMD EPYC of 32 cores, with `--scale 0.25 --seed 1` and default flags: 16 nodes of 2 slots, and steady faults. Each night ran once, just after its peer's.
 All 1,223 tests, of which 12 and 11 fail, and 9 jobs that fork gave their native answers.
 
 Seed 2 was stopped in Tine's first night, when the 343 s that were left for it and its peer ran out. It gave no figures, and its answers were not checked.
