@@ -337,6 +337,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H940](H940-two-histories-give-way-to-each-other.md) | After `recover` on an empty disk, two histories of etcd gave way to each other | fixed |
 | [H945](H945-repair-waits-for-a-round.md) | Repair of a new run waits for the index's next round | fixed |
 | [H947](H947-recover-waits-for-its-own-witnesses.md) | On three nodes, `recover` from an empty disk waits 90 s and fails | fixed |
+| [H963](H963-a-job-is-blamed-for-the-holes-of-others.md) | A job that fits alone was aborted for the holes that others had left in the heap | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

@@ -36,6 +36,7 @@ constexpr auto kLongestLeaving = 5s;
 constexpr auto kLongestShedding = 30s;
 
 constinit std::atomic<std::int64_t> peak_bytes;
+constinit std::atomic<RunId> last_closed_run;
 constinit std::atomic<std::uint64_t> buffer_bytes = UINT64_MAX;
 
 // Left to itself, glibc has eight heaps for each processor, and each keeps up to 64 MiB that has been freed.
@@ -174,6 +175,7 @@ void MemoryBudget::Open(Account& account) {
 }
 
 void MemoryBudget::Close(Account& account) {
+  last_closed_run = account.run();
   const std::lock_guard lock(accounts_mutex_);
   accounts_.erase(account.tag_);
 }
@@ -196,6 +198,11 @@ bool MemoryBudget::IsCrowdedOut(const Account& account) {
 bool MemoryBudget::IsCrowdedOutLocked(const Account& account, std::int64_t own_bytes) const {
   std::int64_t others_bytes = 0;
   for (const auto& [tag, other] : accounts_) others_bytes += other != &account ? other->bytes() : 0;
+  // Runs leave holes in the heap, which no account has. Only a run that had the node to itself is blamed for those.
+  const RunId last = last_closed_run;
+  if (accounts_.size() > 1 || (last != RunId() && last != account.run())) {
+    others_bytes += std::max<std::int64_t>(uncounted_bytes_ - (Sixteenths(3) / 2), 0);
+  }
   return others_bytes > Sixteenths(1) / 2 && SharesBlame(others_bytes, own_bytes);
 }
 
