@@ -36,7 +36,8 @@ constexpr auto kLongestLeaving = 5s;
 constexpr auto kLongestShedding = 30s;
 
 constinit std::atomic<std::int64_t> peak_bytes;
-constinit std::atomic<RunId> last_closed_run;
+constinit std::atomic<bool> has_run_ended;
+constinit std::atomic<RunId> last_excused_run;
 constinit std::atomic<std::uint64_t> buffer_bytes = UINT64_MAX;
 
 // Left to itself, glibc has eight heaps for each processor, and each keeps up to 64 MiB that has been freed.
@@ -175,7 +176,7 @@ void MemoryBudget::Open(Account& account) {
 }
 
 void MemoryBudget::Close(Account& account) {
-  last_closed_run = account.run();
+  has_run_ended = true;
   const std::lock_guard lock(accounts_mutex_);
   accounts_.erase(account.tag_);
 }
@@ -198,11 +199,6 @@ bool MemoryBudget::IsCrowdedOut(const Account& account) {
 bool MemoryBudget::IsCrowdedOutLocked(const Account& account, std::int64_t own_bytes) const {
   std::int64_t others_bytes = 0;
   for (const auto& [tag, other] : accounts_) others_bytes += other != &account ? other->bytes() : 0;
-  // Runs leave holes in the heap, which no account has. Only a run that had the node to itself is blamed for those.
-  const RunId last = last_closed_run;
-  if (accounts_.size() > 1 || (last != RunId() && last != account.run())) {
-    others_bytes += std::max<std::int64_t>(uncounted_bytes_ - (Sixteenths(3) / 2), 0);
-  }
   return others_bytes > Sixteenths(1) / 2 && SharesBlame(others_bytes, own_bytes);
 }
 
@@ -343,7 +339,10 @@ void MemoryBudget::StopLargest(Account* asker, std::uint64_t wanted_bytes) {
   const std::lock_guard lock(accounts_mutex_);
   const auto [largest, bytes] = FindLargest(asker, wanted_bytes);
   if (largest == nullptr) return;
-  largest->crowded_out_ = IsCrowdedOutLocked(*largest, bytes);
+  // Other runs leave holes in the heap, which no account has. They may be this run's own, so they excuse it only once.
+  const bool has_holes = (has_run_ended || accounts_.size() > 1) && uncounted_bytes_ > Sixteenths(2);
+  largest->crowded_out_ =
+      IsCrowdedOutLocked(*largest, bytes) || (has_holes && last_excused_run.exchange(largest->run()) != largest->run());
   largest->stopped_ = true;
 }
 

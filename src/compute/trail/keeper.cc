@@ -84,7 +84,11 @@ Result<bool> TrailKeeper::Advance() {
   const std::vector<TaskEvent> events = std::exchange(events_, {});
   const bool at_end = at_end_;
   lock.unlock();
-  selection_.Add(events);
+  // A few at a time, since a small node keeps room for its largest buffer to double.
+  constexpr std::size_t kMostEventsAtOnce = 64;
+  for (std::size_t first = 0; first < events.size(); first += kMostEventsAtOnce) {
+    selection_.Add(std::span(events).subspan(first, std::min(kMostEventsAtOnce, events.size() - first)));
+  }
   if (end_) before_end_.insert(before_end_.end(), events.begin(), events.end());
   if (end_ && !at_end) budget_bytes /= 2;
   if (at_end && !before_end_.empty()) selection_.PutLatestFirst(std::exchange(before_end_, {}));
