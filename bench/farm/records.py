@@ -22,7 +22,7 @@ class Plan:
     before: real_jobs.Night
     night: real_jobs.Night
 
-    def share(self, machine: int) -> tuple[list[tuple[real_jobs.TestList, real_jobs.Test]], list[int]]:
+    def share(self, machine: int, is_first: bool) -> tuple[list[tuple[real_jobs.TestList, real_jobs.Test]], list[int]]:
         """An equal part of the night's work: some tests, the longest first, and the numbers of some jobs that fork."""
 
         def falls_here(work_s: float) -> bool:
@@ -30,7 +30,7 @@ class Plan:
             loads_s[lightest] += work_s
             return lightest == machine
 
-        tests = sorted(self.night.tests(), key=lambda pair: -pair[1].length_s)
+        tests = sorted((self.before if is_first else self.night).tests(), key=lambda pair: -pair[1].length_s)
         loads_s = [test_list.boot_s + test.length_s for test_list, test in tests[: self.machines]]  # So that each has one at least.
         forking = [number for number, job in enumerate(self.night.forking) if falls_here(job.work_s)]
         more = [(test_list, test) for test_list, test in tests[self.machines:] if falls_here(test_list.boot_s + test.length_s)]
@@ -41,7 +41,7 @@ class Plan:
 class NativeShare:
     began: float  # Its tests did, by time.time().
     ended: float
-    speed: float  # The tests' nominal seconds for each processor second, with every slot busy.
+    speed: float  # The Verilated tests' nominal seconds for each processor second, with every slot busy.
     tests: dict[str, real_peer.Native]
     forking: dict[int, yardstick.Plain]
 
@@ -51,7 +51,7 @@ class TineNight:
     is_first: bool
     began: float
     jobs: list[real_tine.Finished]
-    tests_s: float  # Of the processor, with each test counted once.
+    tests_s: list[float]  # Each list's, of the processor, with each test counted once.
     nodes: list[dict[str, Any]]  # From `cluster status`, at the end.
 
     @property

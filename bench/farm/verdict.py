@@ -30,6 +30,18 @@ def check(plan: Plan, natives: list[NativeShare], night: TineNight) -> None:
     print(f"all {len(plan.night.tests())} tests and {len(plan.night.forking)} jobs that fork wrote their native bytes")
 
 
+def show_over_native(plan: Plan, natives: list[NativeShare], night: TineNight) -> None:
+    native_s = {name: test.cpu_s for share in natives for name, test in share.tests.items()}
+    ours_s: dict[str, float] = collections.defaultdict(float)
+    theirs_s: dict[str, float] = collections.defaultdict(float)
+    for test_list, spent_s in zip(plan.night.lists, night.tests_s, strict=True):
+        kind = f"the command {test_list.command.name}" if test_list.command else "benches with steps" if test_list.has_steps else "benches"
+        ours_s[kind] += spent_s
+        theirs_s[kind] += sum(native_s[test.name] for test in test_list.tests)
+    for kind, spent_s in ours_s.items():
+        print(f"{kind}: {spent_s:.0f} core-seconds, {spent_s / theirs_s[kind]:.3f} of their native time")
+
+
 def ideal_s(plan: Plan, natives: list[NativeShare]) -> float:
     work_s = sum(share.speed * test.cpu_s for share in natives for test in share.tests.values())
     work_s += sum(share.speed * plain.useful_s for share in natives for plain in share.forking.values())
@@ -49,7 +61,7 @@ def show_accounts(watches: list[Looks], night: TineNight, cores: int) -> None:
         for process, spent_s in after["processes"].items():
             used_s[process.partition(" ")[2]] += spent_s - before["processes"].get(process, 0)
     total = sum(ticks, collections.Counter[str]())
-    shares = {"tests, each once": night.tests_s, "nodes": used_s["node"], "etcd": used_s["etcd"]}
+    shares = {"tests, each once": sum(night.tests_s), "nodes": used_s["node"], "etcd": used_s["etcd"]}
     shares = {name: spent_s / (cores * night.seconds) for name, spent_s in shares.items()}
     shares |= {kind: total[kind] / total["all"] for kind in ("idle", "stolen")}
     shares["jobs that fork, repeated work and other processes"] = 1 - sum(shares.values())
@@ -60,8 +72,8 @@ def show_accounts(watches: list[Looks], night: TineNight, cores: int) -> None:
 def judge(plan: Plan, natives: list[NativeShare], night: TineNight, watch_files: list[Path]) -> None:
     if len(natives) != plan.machines:
         sys.exit(f"the plan has {plan.machines} machines, but there are {len(natives)} records of `native`")
-    if not night.is_first:
-        check(plan, natives, night)
+    check(plan, natives, night)
+    show_over_native(plan, natives, night)
     tasks, attempts = (sum(job.result["stats"][count] for job in night.jobs) for count in ("tasks", "attempts"))
     median_s = statistics.median(job.after_s for job in night.jobs)
     print(f"{len(night.jobs)} jobs, {tasks} tasks, {attempts} attempts; median wait {median_s:.0f} s")

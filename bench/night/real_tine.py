@@ -80,8 +80,8 @@ def _fetch_answer(cluster: ClusterClient, job: Finished, test_list: real_jobs.Te
             job.answer = jobs.answer(job.result["status"] == "ok", job.text, out)
 
 
-def fetch_answers(cluster: ClusterClient, night: real_jobs.Night, finished: list[Finished]) -> None:
-    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+def fetch_answers(cluster: ClusterClient, night: real_jobs.Night, finished: list[Finished], at_once: int = 4) -> None:
+    with concurrent.futures.ThreadPoolExecutor(at_once) as pool:
         list(pool.map(lambda pair: _fetch_answer(cluster, *pair), itertools.zip_longest(finished, night.lists)))
 
 
