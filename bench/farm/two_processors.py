@@ -6,11 +6,13 @@
   carry    Starts the cluster again, and stops it after some seconds
   finish   Starts it again, waits for the jobs, and compares
 
-Between two steps, copy the folder to the same path on the other machine. Only `make` needs the simulators.
+Between two steps, copy the folder, with its files' times, to the same path on the other machine.
+Only `make` needs the simulators.
 """
 
 import argparse
 import dataclasses
+import os
 import pickle
 import shutil
 import subprocess
@@ -94,6 +96,8 @@ def make(folder: Path, _: float) -> None:
             subprocess.run(["./build.sh"], cwd=folder / name, check=True, stdout=subprocess.DEVNULL)
         repeated = f"for turn in $(seq {turns}); do {command} || exit; done"
         write_list(folder / name, {"t": {}}, image=str(folder / "tools.img"), command=repeated, env={"PATH": "/usr/bin"}, cpus=2)
+        for path in folder / name, *(folder / name).rglob("*"):  # A command can see its files' times, and a copy may round them.
+            os.utime(path, (int(path.stat().st_mtime),) * 2)
     (folder / "answers").write_bytes(pickle.dumps(_answers(folder)))
 
 
