@@ -85,3 +85,15 @@ def test_only_a_large_model_is_cut_or_gets_a_note(tmp_path, stages, note):
     for flags, said in ([], ""), (["-DVM_COVERAGE=1"], note):
         done = call(COMPILER, "-O1", *flags, *model.flags, "-S", "-emit-llvm", "obj_dir/Vtb.cpp", "-o", "-", cwd=tmp_path)
         assert (done.stderr, "__tine_skip_begin" in done.stdout) == (said, bool(note) and not flags)
+
+
+@pytest.mark.parametrize("verilator", VERILATORS)
+@pytest.mark.parametrize("stages", [2, 64])
+def test_a_file_that_is_compiled_alone_knows_the_size_of_its_model(tmp_path, verilator, stages):
+    """Under Verilator 5.006, most files of logic do not include the table of modules."""
+    model = Model(verilator, tmp_path, lanes(stages))
+    sources = [one for one in (tmp_path / "obj_dir").glob("*.cpp") if re.search(r"void \w+_nba_sequent_.*{", one.read_text())]
+    assert len(sources) >= 2
+    for source in sources:
+        text = call(COMPILER, "-O1", *model.flags, "-S", "-emit-llvm", source, "-o", "-", cwd=tmp_path).stdout
+        assert ("__tine_skip_is_on" in text) == (stages == 64), source

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <filesystem>
 #include <fstream>
 
 namespace tine {
@@ -10,6 +11,7 @@ namespace {
 constexpr std::string_view kAuditFlag = "-ftine-skip-audit=";
 constexpr unsigned kOldestVerilator = 5'006;
 constexpr unsigned kNewestVerilator = 5'054;
+constexpr std::string_view kSourceEndings[] = {".cpp", ".cc", ".cxx", ".c"};
 
 std::optional<unsigned> NumberIn(std::string_view text) {
   unsigned number = 0;
@@ -43,6 +45,27 @@ std::string ObstacleIn(const Arguments& arguments) {
   return fmt::format("Verilator {}.{:03} is not known", *version / 1000, *version % 1000);
 }
 
+// The pass learns a model's size, and how its modules point to each other, from its table of modules. Until Verilator
+// gave all files one header, it left the table out of those that do not name it, which hold most of the logic.
+// Returns the table's header, if the only source file is such a one.
+std::optional<std::filesystem::path> MissingTableOf(const Arguments& arguments) {
+  const auto is_source = [](const std::string& one) {
+    return std::ranges::any_of(kSourceEndings, [&](std::string_view ending) { return one.ends_with(ending); });
+  };
+  if (std::ranges::count_if(arguments, is_source) != 1) return std::nullopt;
+  const std::filesystem::path source = *std::ranges::find_if(arguments, is_source);
+  const std::string name = source.filename();
+  if (!name.contains("__DepSet_") || name.ends_with("__Slow.cpp")) return std::nullopt;
+  // The name is the model's, `_`, and the module's. The longest model's name that fits is taken.
+  for (std::size_t end = name.find("__DepSet_"); end != std::string::npos && end != 0; end = name.rfind('_', end - 1)) {
+    const std::string model = source.parent_path() / name.substr(0, end);
+    std::error_code unreadable;
+    if (std::filesystem::exists(model + "__pch.h", unreadable)) break;
+    if (std::filesystem::exists(model + "__Syms.h", unreadable)) return model + "__Syms.h";
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<bool> SkipFlags::Take(std::string_view argument) {
@@ -66,6 +89,9 @@ Arguments SkipFlags::ForClang(const Arguments& others) const {
   add(obstacle.empty() ? "-tine-skip" : "-tine-skip-obstacle=" + obstacle);
   if (is_asked_for_) add("-tine-skip-any-size");
   if (audit_period_) add(fmt::format("-tine-skip-audit={}", *audit_period_));
+  // Given so, it comes after the user's own -include.
+  if (const auto table = MissingTableOf(others); table && obstacle.empty())
+    flags.insert(flags.end(), {"-Xclang", "-include", "-Xclang", *table});
   return flags;
 }
 
