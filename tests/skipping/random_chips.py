@@ -20,7 +20,7 @@ class Signal:
 class Unit:
     """A module with two clocks, a reset, an enable and 128 bits each way."""
 
-    def __init__(self, dice: random.Random, name: str, children: list["Unit"], timing: bool) -> None:
+    def __init__(self, dice: random.Random, name: str, children: list["Unit"], timing: bool, scratch: bool) -> None:
         self.dice, self.name = dice, name
         self.lines: list[str] = []
         self.registers = [Signal(f"r{i}", dice.choice(WIDTHS)) for i in range(dice.randint(3, 6))]
@@ -31,7 +31,7 @@ class Unit:
             self.signals.append(out)
         parts = [self.add_wire, self.add_wire, self.add_case, self.add_latch, self.add_loop, self.add_memory, self.add_memory,
                  self.add_gated_clock, self.add_outside_call, self.add_real, self.add_assertions, *[self.add_delay] * timing]
-        for add in dice.sample(parts, 6):
+        for add in dice.sample(parts, 6) + [self.add_scratch_array] * 2 * scratch:
             add()
         self.add_registers()
         self.lines.append(f"assign out = {' ^ '.join(f'{BITS}{chr(39)}({one.name})' for one in self.signals[1:])};")
@@ -100,6 +100,17 @@ class Unit:
               end
             end""")
         self.signals.append(total)
+
+    def add_scratch_array(self) -> None:
+        word, array, size = self.declare(self.dice.choice(WIDTHS[:-1])), f"a{len(self.lines)}", self.dice.choice([16, 32, 128])
+        first, second, third = (f"{array}[{self.dice.choice([2, size.bit_length() - 1])}'({self.value(1)})]" for _ in range(3))
+        self.lines.append(f"logic [{word.bits - 1}:0] {array} [{size}];")
+        self.lines.append(self.dice.choice([
+            f"always_comb begin {array} = '{{default: 0}}; if ({self.bit()}) {first} = {self.value()}; end",
+            f"always @({self.edge()}) begin {first} = 0; {second} = {self.value()}; end",
+            f"always @({self.edge()}) if (!rst_n) {array} <= '{{default: 1}}; else if (en) {first} <= {self.value()};"]))
+        self.lines.append(f"assign {word.name} = {third} ^ {array}[1];")
+        self.signals.append(word)
 
     def add_memory(self) -> None:
         word, memory = self.declare(), f"m{len(self.lines)}"
@@ -176,8 +187,9 @@ endmodule
 
 def random_chip(seed: int, timing: bool) -> str:
     dice = random.Random(seed)
-    leaves = [Unit(dice, f"leaf{i}", [], timing) for i in range(2)]
-    units = [*leaves, Unit(dice, "branch", dice.choices(leaves, k=2), timing)]
+    scratch = seed % 4 >= 2
+    leaves = [Unit(dice, f"leaf{i}", [], timing, scratch) for i in range(2)]
+    units = [*leaves, Unit(dice, "branch", dice.choices(leaves, k=2), timing, scratch)]
     lines, outputs = [], ["drawn"]
     for i, unit in enumerate([*units, dice.choice(leaves)]):
         data = ", ".join(dice.sample([*DISTURBED, "port", "answer", "drawn", *(f"{one}[31:0]" for one in outputs[1:])], 4))

@@ -72,6 +72,24 @@ def test_a_call_may_evaluate_another_model_or_throw_and_leaks_nothing(tine, both
     assert shares[2] > 50 and text.endswith(", 0 more blocks\n") and ("caught" in text) == (phase == "throws"), (shares, text)
 
 
+@pytest.mark.parametrize("clearing", ["marks = '{default: 0};", "marks[last] = 0; last = place;"])
+def test_an_array_that_is_cleared_and_set_again_lets_its_readers_sleep(tine, tmp_path, clearing):
+    terms = " + ".join(f"(marks[{i}] + place) * (marks[{127 - i}] ^ {i})" for i in range(128))
+    model = Model("verilator", tmp_path, f"""
+      module tb(input clk, asks, input [15:0] enables, input [31:0] data, output logic [31:0] total);
+        import "DPI-C" function int ask_bench(string text);
+        wire [6:0] place = enables[6:0] ^ enables[15:9];
+        logic [6:0] last;
+        logic [7:0] marks [128];
+        always @(posedge clk) begin {clearing} marks[place] = 1; total <= {terms}; end
+      endmodule""", "--unroll-count", "128")
+    bench = model.compile(BENCH, "bench.o")
+    both = [model.link(flag[1:], model.compile("model.cpp", "model.o", "-O1", flag), bench)
+            for flag in ("-ftine-skip", "-fno-tine-skip")]
+    shares, _ = shares_skipping(tine, both, 1, "idle:2000", "idle:5000")
+    assert shares[1] > 90, shares
+
+
 def test_at_a_time_one_up_in_gdb_reaches_the_bench(tine, both):
     run = tine.run(both[0], "--", 1, "idle:2000").result["run"]
     look = ["print (bool) __tine_skip_is_on", "up", "print level"]

@@ -84,6 +84,21 @@ def test_every_signal_agrees_with_the_plain_build(tine, verilator, seed):
         assert first_difference(tine, program, chip.plain(), stimulus) is None
 
 
+@pytest.mark.parametrize("seed", [seed for seed in SEEDS if seed % 4 >= 2] or [2])
+def test_scratch_arrays_agree_in_files_that_are_compiled_apart(tine, seed):
+    """As Verilator's makefile compiles a large model. These seeds' designs have such arrays."""
+    chip = Chip("verilator", seed)
+    sources = sorted((chip.folder / "obj_dir").glob("*.cpp"))
+    apart = [one for one in sources if "_sequent__" in one.read_text() and "Slow" not in one.name]
+    (chip.folder / "rest.cpp").write_text("".join(f'#include "{one.name}"\n' for one in sources if one not in apart))
+    flags = ["-O1", "-fno-tine-marks", "-ftine-skip", f"-ftine-skip-audit={NEVER}"]
+    objects = [chip.model.compile(one, f"{one.stem}.o", *flags) for one in [*apart, chip.folder / "rest.cpp"]]
+    assert len(apart) >= 2 and not any(map(exposes_everything, objects))
+    program = chip.model.link("apart", *objects, chip.bench())
+    for stimulus in STIMULI:
+        assert first_difference(tine, program, chip.plain(), stimulus) is None
+
+
 def test_a_bench_may_copy_a_whole_module(tine):
     chip = Chip("verilator", 0)
     program = chip.model.link("copying", chip.logic(), chip.bench("-DCOPIES"))

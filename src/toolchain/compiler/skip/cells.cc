@@ -151,7 +151,8 @@ Target Cells::Find(llvm::Value* address, std::optional<std::uint64_t> size_bytes
     if (choices.size() != 1) continue;
     target.is_exact = !is_whole && begin % member.word_bytes == 0 && end % member.word_bytes == 0;
     target.is_array_entry = choice.is_indexed && member.size_bytes > kMostWholeArrayBytes && member.type != nullptr &&
-                            member.type->getName().starts_with("VlUnpacked");
+                            member.type->getName().starts_with("VlUnpacked") &&
+                            !whole_arrays_.contains(target.cells.front());
   }
   return target;
 }

@@ -59,6 +59,8 @@ class Cells {
   // Any use of the variable will then count as kUnknown. Returns whether that is new.
   bool GiveUpOn(llvm::AllocaInst& local) { return given_up_.insert(&local).second; }
   bool HasGivenUpOn(llvm::AllocaInst& local) const { return given_up_.contains(&local); }
+  // No target in the array that begins with this cell will then be an `is_array_entry`. Returns whether that is new.
+  bool CompareAsWhole(CellId first) { return whole_arrays_.insert(first).second; }
   void Name(llvm::AllocaInst& local, llvm::StringRef name) { local_names_[&local] = name; }
 
   const Cell& operator[](CellId id) const { return cells_[id]; }
@@ -85,6 +87,7 @@ class Cells {
   llvm::DenseMap<std::pair<std::int64_t, std::uint64_t>, std::uint32_t> scope_numbers_;
   llvm::DenseMap<std::tuple<std::uint32_t, llvm::AllocaInst*, std::uint64_t>, CellId> cell_numbers_;
   llvm::DenseSet<llvm::AllocaInst*> given_up_;
+  llvm::DenseSet<CellId> whole_arrays_;
   llvm::DenseMap<llvm::AllocaInst*, llvm::StringRef> local_names_;
 };
 

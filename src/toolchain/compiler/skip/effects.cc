@@ -147,7 +147,7 @@ class Reader {
     llvm::append_range(effects_.writes, target.cells);
     // A loop's scratch array may change on the way and end as it was. Compared by store, it would never sleep.
     if (NoteMemory(instruction, target) || (target.is_array_entry && !has_loop_ && isa<llvm::StoreInst>(instruction))) {
-      effects_.array_stores.push_back({&instruction, target.cells});
+      effects_.array_stores.push_back({&instruction, target.cells, is_on_every_path_});
       llvm::append_range(effects_.array_writes, target.cells);
       return;
     }

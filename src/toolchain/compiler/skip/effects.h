@@ -19,6 +19,7 @@ enum class Reach : std::uint8_t {
 struct ArrayStore {
   llvm::Instruction* instruction;
   llvm::SmallVector<CellId, 2> cells;
+  bool is_on_every_path;  // Through its statement.
 };
 
 struct Effects {

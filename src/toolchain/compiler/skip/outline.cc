@@ -121,7 +121,7 @@ class Outliner {
     const auto lasts = [&](CellId id) {
       return cells_[id].local == nullptr || shared_.kept.offsets.contains(cells_[id].local);
     };
-    for (const auto& [one, cells] : effects.array_stores) {
+    for (const auto& [one, cells, is_on_every_path] : effects.array_stores) {
       if (llvm::none_of(cells, lasts)) continue;
       report(one, abi::skip::kChangedArray, llvm::all_of(cells, lasts) ? dyn_cast<llvm::StoreInst>(one) : nullptr);
     }

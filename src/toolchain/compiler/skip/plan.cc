@@ -113,6 +113,30 @@ bool FindEffects(std::vector<std::vector<Step>>& steps, Helpers& helpers, Cells&
   return is_final;
 }
 
+// A scratch array is cleared and then set, as for a decoder. Compared store by store, it would change in every run.
+// False if there was one more such, so that the effects must be found again.
+bool FindScratchArrays(const std::vector<std::vector<Step>>& steps, Cells& cells) {
+  llvm::DenseSet<CellId> written_plainly;
+  llvm::DenseMap<CellId, int> store_counts;  // By an array's first cell.
+  for (const Step& step : std::views::join(steps)) {
+    written_plainly.insert(step.effects.plain_writes.begin(), step.effects.plain_writes.end());
+    for (const ArrayStore& store : step.effects.array_stores) ++store_counts[store.cells.front()];
+  }
+  bool is_final = true;
+  for (const auto& [statement, effects] : std::views::join(steps)) {
+    for (const ArrayStore& store : effects.array_stores) {
+      const CellId first = store.cells.front();
+      if (cells[first].is_memory) continue;
+      const bool always_stores = store.is_on_every_path && statement.guards.empty();
+      if ((always_stores && store_counts[first] > 1) ||
+          llvm::all_of(store.cells, [&](CellId cell) { return written_plainly.contains(cell); })) {
+        is_final &= !cells.CompareAsWhole(first);
+      }
+    }
+  }
+  return is_final;
+}
+
 }  // namespace
 
 std::uint64_t WeightOf(const Chunk& chunk) {
@@ -127,7 +151,7 @@ void PlanChunks(std::vector<Segment>& segments, Helpers& helpers, Cells& cells, 
     for (Statement& statement : std::exchange(segment.statements, {}))
       own.push_back({.statement = std::move(statement)});
   }
-  while (!FindEffects(steps, helpers, cells)) continue;
+  while (!FindEffects(steps, helpers, cells) || !FindScratchArrays(steps, cells)) continue;
   Activities activities(cells, profile);
   for (const Step& step : std::views::join(steps)) activities.Propagate(step.effects);
   for (auto [segment, own] : llvm::zip(segments, steps)) {
