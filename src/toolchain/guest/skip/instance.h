@@ -70,8 +70,8 @@ struct Segment {
   std::uint64_t first_flag = 0;  // It begins a word. A chunk's flag is set while it is awake.
   std::span<const Watch* const> watches;
   std::uint64_t turns = 0;  // Since the last plan, as are its chunks' runs.
-  std::uint64_t polls = 0;  // Of its watches.
   std::uint64_t turns_since_audit = 0;
+  std::uint64_t later_polls = 0;  // Of its watches, beyond the one that begins each turn.
   PrivateVector<Details> details;
 };
 

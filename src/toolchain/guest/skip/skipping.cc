@@ -46,6 +46,12 @@ constinit std::uint64_t next_duty = 0;
   return entry->second;
 }
 
+// Apart, so that the usual case saves no registers.
+[[gnu::noinline]] void TakeTurnOfAnother(const Function& function, std::uint64_t segment, abi::Address module,
+                                         void* passing) {
+  TakeTurn(FindOrMake(function, module).segments[segment], passing);
+}
+
 void Follow(const Sleepers& sleepers, std::uint64_t evaluation_count) {
   logic->tables.Fill(logic->wiring, sleepers);
   next_plan = evaluations + evaluation_count;
@@ -116,14 +122,12 @@ void __tine_skip_end() {
 }
 
 void __tine_skip_run(const Function& function, std::uint64_t segment, abi::Address module, void* passing) {
-  auto* last = static_cast<Instance*>(*function.last_instance);
-  Instance& instance = last != nullptr && last->module == module ? *last : FindOrMake(function, module);
   // Nor is what it wrote before it called this.
-  const Chunk* caller = turns.running;
-  if (depth == 0 || (caller != nullptr && !caller->is_call)) [[unlikely]]
+  if (depth == 0 || (turns.running != nullptr && !turns.running->is_call)) [[unlikely]]
     WakeAllLogic();
-  TakeTurn(instance.segments[segment], passing);
-  turns.running = caller;
+  auto* last = static_cast<Instance*>(*function.last_instance);
+  if (last == nullptr || last->module != module) return TakeTurnOfAnother(function, segment, module, passing);
+  TakeTurn(last->segments[segment], passing);
 }
 
 void __tine_skip_wake_all() { WakeAllLogic(); }

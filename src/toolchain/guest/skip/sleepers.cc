@@ -43,7 +43,7 @@ class Estimate {
       for (const std::uint32_t line : node.exposed_written) share(wiring_.exposed[line], runs * kWatchCost);
       for (const std::uint32_t line : node.exposed_used) {
         if (sleepers_[flag] != 0 && std::exchange(last_watcher[line], node.segment) != node.segment)
-          share(wiring_.exposed[line], node.segment->polls * kWatchCost);
+          share(wiring_.exposed[line], (node.segment->turns + node.segment->later_polls) * kWatchCost);
       }
       total += (runs * (WeightOf(flag) + kRunCost)) + SurprisesOf(flag);
     }

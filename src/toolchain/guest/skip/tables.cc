@@ -99,7 +99,7 @@ void Tables::Fill(const Wiring& wiring, const Sleepers& sleepers) {
         watched.insert(watched.end(), node.exposed_used.begin(), node.exposed_used.end());
     }
     segment->watches = ListWatches(std::move(watched));
-    segment->turns = segment->polls = 0;
+    segment->turns = segment->later_polls = 0;
     for (std::size_t i = 0; i < segment->chunks.size(); ++i) {
       const Wiring::Node& node = wiring.nodes[segment->first_flag + i];
       const bool may_sleep = sleepers[segment->first_flag + i] != 0;

@@ -62,7 +62,7 @@ namespace {
   if ((events & abi::skip::kChangedArray) != 0) Wake(details.array_readers, ~0ULL);
   Poll(details.written_watches);
   if ((events & abi::skip::kCalledOut) == 0) return;
-  ++segment.polls;
+  ++segment.later_polls;
   Poll(segment.watches);
 }
 
@@ -121,22 +121,37 @@ bool AuditAsleep(const Chunk& chunk, const Details& details, void* passing) {
   }
 }
 
-}  // namespace
-
-void TakeTurn(Segment& segment, void* passing) {
-  if (!turns.are_trusted()) return RunAllFrom(segment.chunks.data(), segment, passing);
-  ++segment.turns;
-  ++segment.polls;
-  Poll(segment.watches);
-  if (++segment.turns_since_audit >= turns.audit_period) return TakeAuditedTurn(segment, passing);
+[[gnu::always_inline]] inline void RunAllAwake(Segment& segment, void* passing) {
   std::uint64_t* flags = turns.flags + (segment.first_flag / kFlagsPerWord);
-  for (std::size_t first = 0; first < segment.chunks.size(); first += kFlagsPerWord, ++flags) {
+  Chunk* const end = std::to_address(segment.chunks.end());
+  for (Chunk* first = segment.chunks.data(); first < end; first += kFlagsPerWord, ++flags) {
     // A chunk may wake a later one, so the word is read again after each.
     for (std::uint64_t due = *flags; due != 0; due = *flags & ~_blsmsk_u64(due)) {
-      Chunk& chunk = segment.chunks[first + std::countr_zero(due)];
+      Chunk& chunk = first[std::countr_zero(due)];
       if (!RunAwake(segment, chunk, *flags, passing)) return RunAllFrom(&chunk + 1, segment, passing);
     }
   }
+}
+
+void RunAll(Segment& segment, void* passing) { RunAllFrom(segment.chunks.data(), segment, passing); }
+
+// Apart, so that a turn in which all sleeps saves no registers.
+template <void (*kRun)(Segment&, void*)>
+[[gnu::noinline]] void RunChunks(Segment& segment, void* passing) {
+  const Chunk* caller = turns.running;
+  kRun(segment, passing);
+  turns.running = caller;
+}
+
+}  // namespace
+
+void TakeTurn(Segment& segment, void* passing) {
+  if (!turns.are_trusted()) return RunChunks<RunAll>(segment, passing);
+  ++segment.turns;
+  Poll(segment.watches);
+  if (++segment.turns_since_audit >= turns.audit_period) return RunChunks<TakeAuditedTurn>(segment, passing);
+  if (segment.chunks.size() > kFlagsPerWord || turns.flags[segment.first_flag / kFlagsPerWord] != 0)
+    RunChunks<RunAllAwake>(segment, passing);
 }
 
 }  // namespace tine::guest::skip
