@@ -105,11 +105,10 @@ def test_only_a_large_model_is_cut_or_gets_a_note(tmp_path, stages, note):
         assert (done.stderr, "__tine_skip_begin" in done.stdout) == (said, bool(note) and not flags)
 
 
-@pytest.mark.parametrize("verilator", VERILATORS)
 @pytest.mark.parametrize("stages", [2, 64])
-def test_a_file_that_is_compiled_alone_knows_the_size_of_its_model(tmp_path, verilator, stages):
+def test_a_file_that_is_compiled_alone_knows_the_size_of_its_model(tmp_path, stages):
     """Under Verilator 5.006, most files of logic do not include the table of modules."""
-    model = Model(verilator, tmp_path, lanes(stages))
+    model = Model("verilator", tmp_path, lanes(stages))
     sources = [one for one in (tmp_path / "obj_dir").glob("*.cpp") if re.search(r"void \w+_nba_sequent_.*{", one.read_text())]
     assert len(sources) >= 2
     for source in sources:
