@@ -236,6 +236,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S131](S131-remade-export-goes-to-the-former-owner.md) | The import of a backup that was made after a run's files had expired went to the former owner | fixed |
 | [S450](S450-a-run-from-a-disk-forgets-its-owner.md) | A run from a removed node's disk went back to its former owner | fixed |
 | [S460](S460-a-revoked-users-excerpt-went-on.md) | A revoked user's excerpt went on running | fixed |
+| [S2250](S2250-large-models-hardly-skip-under-debians-verilator.md) | Under Verilator 5.006, most of a large model did not skip | fixed |
+| [S2251](S2251-a-scratch-array-keeps-its-readers-awake.md) | An array that was cleared and then set kept all its readers awake | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |

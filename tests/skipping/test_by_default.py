@@ -105,12 +105,13 @@ def test_only_a_large_model_is_cut_or_gets_a_note(tmp_path, stages, note):
         assert (done.stderr, "__tine_skip_begin" in done.stdout) == (said, bool(note) and not flags)
 
 
-@pytest.mark.parametrize("stages", [2, 64])
-def test_a_file_that_is_compiled_alone_knows_the_size_of_its_model(tmp_path, stages):
+@pytest.mark.parametrize("signals", [900, 1100])
+def test_a_file_that_is_compiled_alone_knows_the_size_of_its_model(tmp_path, signals):
     """Under Verilator 5.006, most files of logic do not include the table of modules."""
-    model = Model("verilator", tmp_path, lanes(stages))
-    sources = [one for one in (tmp_path / "obj_dir").glob("*.cpp") if re.search(r"void \w+_nba_sequent_.*{", one.read_text())]
-    assert len(sources) >= 2
-    for source in sources:
-        text = call(COMPILER, "-O1", *model.flags, "-S", "-emit-llvm", source, "-o", "-", cwd=tmp_path).stdout
-        assert ("__tine_skip_is_on" in text) == (stages == 64), source
+    steps = "".join(f"logic [7:0] r{i}; always @(posedge clk) r{i} <= r{i} + r{i - 1};\n" for i in range(1, signals))
+    ports = "input clk, input [7:0] r0, output [7:0] out"
+    model = Model("verilator", tmp_path, f"module tb({ports}); {steps} assign out = r{signals - 1}; endmodule")
+    source = next(one for one in (tmp_path / "obj_dir").glob("*.cpp") if re.search(r"void \w+_nba_sequent_.*{", one.read_text()))
+    assert "Vtb__Syms.h" not in source.read_text()
+    text = call(COMPILER, "-O1", *model.flags, "-S", "-emit-llvm", source, "-o", "-", cwd=tmp_path).stdout
+    assert ("__tine_skip_is_on" in text) == (signals > 1000)
