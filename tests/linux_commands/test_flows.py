@@ -79,16 +79,40 @@ FAILING = {
     "cocotb": ({"acc_bench.py": "import cocotb\n@cocotb.test()\nasync def sums(dut):\n    assert False\n"},
                "make SIM=icarus S={seed} || true", "acc_bench.sums"),
 }
+# cocotb's own runner exits with 0 whatever became of the tests.
+RUNNER = """from cocotb_tools.runner import get_runner
+runner = get_runner("icarus")
+runner.build(sources=["acc.v"], hdl_toplevel="acc")
+runner.test(hdl_toplevel="acc", test_module="acc_bench")
+"""
+FAILING |= {
+    "ghdl in a loop": ({"tb.vhd": "entity tb is end; architecture a of tb is signal x : bit; begin x <= not x; end;"},
+                       "ghdl -a tb.vhd && ghdl -r tb # {seed}", "simulation stopped @0ms by --stop-delta"),
+    "cocotb with no summary": (FAILING["cocotb"][0] | {"run.py": RUNNER}, "COCOTB_LOG_LEVEL=WARNING python3 run.py",
+                               "acc_bench.sums failed"),
+    "cocotb with no module": ({"acc_bench.py": "import not_in_the_image", "run.py": RUNNER}, "python3 run.py",
+                              "Passing event to upper layer failed"),
+}
 
 
-@pytest.mark.parametrize("simulator", ["icarus", "ghdl", pytest.param("cocotb", marks=needs_cocotb)])
+@pytest.mark.parametrize("simulator", [pytest.param(name, marks=[needs_cocotb] * ("cocotb" in name)) for name in FAILING])
 def test_a_simulators_own_error_fails_each_seed_and_is_one_group(simulator, tine, tmp_path):
     files, command, words = FAILING[simulator]
     folder = shutil.copytree(FLOWS / "cocotb", tmp_path / "bench")
     for name, text in files.items():
         (folder / name).write_text(text)
-    images, path = ([tools_image(), conda_image()], f"{CONDA}/bin:/usr/bin") if simulator == "cocotb" else ([tools_image()], "/usr/bin")
+    images, path = ([tools_image(), conda_image()], f"{CONDA}/bin:/usr/bin") if "cocotb" in simulator else ([tools_image()], "/usr/bin")
     ran = tine.run("--tests", write_list(folder, {"t": {"seeds": 2}}, image=list(map(str, images)), command=command, env={"PATH": path}))
     tests = by_name(tine, ran.result["run"]).values()
     assert all(test["verdict"] == "failed" and words in test["reason"] and "exit with" not in test["reason"] for test in tests), tests
     assert len(re.findall(r"^2 .*failed: .*" + re.escape(words), ran.stderr, re.MULTILINE)) == 1, ran.stderr
+
+
+@needs_cocotb
+def test_a_failure_that_cocotb_expects_passes(tine, tmp_path):
+    folder = shutil.copytree(FLOWS / "cocotb", tmp_path / "bench")
+    (folder / "run.py").write_text(RUNNER)
+    (folder / "acc_bench.py").write_text("import cocotb\n@cocotb.test(expect_fail=True)\nasync def failed(dut):\n    assert False\n")
+    images = [str(tools_image()), str(conda_image())]
+    ran = tine.run("--tests", write_list(folder, {"t": {}}, image=images, command="python3 run.py", env={"PATH": f"{CONDA}/bin:/usr/bin"}))
+    assert ran.code == 0 and b"failed as expected" in ran.files["t/stdout.log"], ran

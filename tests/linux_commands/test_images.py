@@ -96,7 +96,8 @@ def test_system_has_usr_without_local_and_little_of_etc(tine):
     assert {"/usr/bin", "/usr/lib", "/bin", "/lib64", "/etc/ld.so.cache", "/etc/alternatives"} <= set(packed)
     assert "/usr/local" not in packed
     of_etc = [path.name for path in map(Path, packed) if path.parent == Path("/etc")]
-    assert all(name.startswith(("python3", "ld.so.cache", "alternatives")) for name in of_etc), of_etc
+    wanted = ("python3*", "java*", "ld.so.cache", "alternatives", "os-release", "services")
+    assert set(of_etc) == {path.name for glob in wanted for path in Path("/etc").glob(glob) if path.exists()}
 
 
 @pytest.mark.parametrize("paths, words", [([], "would be empty"), (["missing"], "missing in an image: No such file"),

@@ -130,3 +130,20 @@ def test_no_socket_reaches_the_host(tine, folder):
         local.listen()
         statement = f"print(socket.socket().connect_ex({server.getsockname()}), socket.socket(1).connect_ex({local.getsockname()}))"
         assert text_of(tine, folder, in_python(statement)) == "111 111\n"
+
+
+def test_closing_with_no_time_to_linger_resets_the_peer(tine, folder):
+    (folder / "linger.py").write_text("""if True:
+        import socket, struct
+        server = socket.create_server(("127.0.0.1", 0))
+        for linger in (0, 0), (1, 0), (1, 5):
+            client = socket.create_connection(server.getsockname())
+            peer, _ = server.accept()
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", *linger))
+            client.close()
+            try:
+                print(peer.recv(1))
+            except ConnectionResetError:
+                print("reset")""")
+    native = subprocess.check_output(["/usr/bin/python3", folder / "linger.py"], text=True)
+    assert text_of(tine, folder, "python3 linger.py") == native == "b''\nreset\nb''\n"

@@ -1,26 +1,40 @@
 #include "execute/task/other_simulators.h"
 
 #include <re2/re2.h>
+#include <array>
 
 namespace tine {
+namespace {
+
+struct KindOfError {
+  std::string_view clue;  // Every such line has it, and it is far quicker to look for.
+  RE2 pattern;            // Its first group is the error.
+
+  KindOfError(std::string_view clue, const char* pattern) : clue(clue), pattern(pattern, RE2::Latin1) {}
+};
+
+}  // namespace
 
 std::string_view OtherSimulatorsErrorIn(std::string_view line) {
   // $error and $fatal, an assertion, or a task such as $readmemh. It may follow the words of a $write.
-  static const LazyRE2 kIcarus = {.pattern_ = R"(((?:ERROR|FATAL): [^:]*\.[A-Za-z]\w*:\d+:(?: .*|$)))",
-                                  .options_ = RE2::Latin1};
-  static const LazyRE2 kGhdl = {
-      .pattern_ = R"((\S+:\d+:\d+:@[^:]+:\((?:psl )?(?:assertion|report) (?:error|failure)\).*))",
-      .options_ = RE2::Latin1};
-  // A row of its summary, without the times; or else the total.
-  static const LazyRE2 kCocotb = {
-      .pattern_ = R"(\*\* (?:(\S.*? +FAIL) +[\d.]+ +[\d.]+ |(TESTS=\d+ PASS=\d+ FAIL=[1-9]\d*)))",
-      .options_ = RE2::Latin1};
+  static constexpr const char* kIcarus = R"(((?:ERROR|FATAL): [^:]*\.[A-Za-z]\w*:\d+:(?: .*|$)))";
+  static const auto& kKinds = *new std::array<KindOfError, 8>{{
+      {"ERROR: ", kIcarus},
+      {"FATAL: ", kIcarus},
+      // GHDL's.
+      {":@", R"((\S+:\d+:\d+:@[^:]+:\((?:psl )?(?:assertion|report) (?:error|failure)\).*))"},
+      {"--stop-delta", R"(:info: (simulation stopped @\S+ by --stop-delta=\d+))"},
+      // A row of cocotb's summary, without the times; or else the total.
+      {"FAIL", R"(\*\* (\S.*? +FAIL) +[\d.]+ +[\d.]+ )"},
+      {"FAIL", R"(\*\* (TESTS=\d+ PASS=\d+ FAIL=[1-9]\d*))"},
+      // It prints no summary at the level of warnings, or if it cannot import the tests.
+      {"cocotb.regression",
+       R"(cocotb\.regression +(?:\S+:\d+ +in \S+ +)?(\S+ failed(?::.*|$)|Failed to import module .*))"},
+      {"upper layer", R"(ERROR +\S*gpi .*(Passing event to upper layer failed))"},
+  }};
   re2::StringPiece error;
-  re2::StringPiece total;
-  if (line.contains("ERROR: ") || line.contains("FATAL: ")) RE2::PartialMatch(line, *kIcarus, &error);
-  if (error.empty() && line.contains(":@")) RE2::PartialMatch(line, *kGhdl, &error);
-  if (error.empty() && line.contains("FAIL") && RE2::PartialMatch(line, *kCocotb, &error, &total) && error.empty()) {
-    error = total;
+  for (const KindOfError& kind : kKinds) {
+    if (line.contains(kind.clue) && RE2::PartialMatch(line, kind.pattern, &error)) break;
   }
   return {error.data(), error.size()};
 }

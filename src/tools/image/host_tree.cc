@@ -56,10 +56,12 @@ Result<> HostTree::Add(const fs::path& path) {
 Result<> HostTree::AddSystem() {
   const fs::path usr = TRY(AddWayTo("/usr"));
   TRY(AddEntries(usr, NodeAt(usr), [&](const fs::path& path) { return path == usr / "local" || leave_out_(path); }));
-  std::vector<fs::path> others = {"/bin", "/sbin", "/lib", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"};
+  std::vector<fs::path> others = {
+      "/bin", "/sbin", "/lib", "/lib64", "/etc/alternatives", "/etc/ld.so.cache", "/etc/os-release", "/etc/services"};
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator("/etc", error)) {
-    if (entry.path().filename().native().starts_with("python3")) others.push_back(entry.path());
+    const std::string name = entry.path().filename();
+    if (name.starts_with("python3") || name.starts_with("java")) others.push_back(entry.path());
   }
   for (const fs::path& path : others) {
     if (!fs::exists(path, error) || leave_out_(path)) continue;

@@ -1,6 +1,7 @@
 #include "toolchain/kernel/sockets/socket.h"
 
 #include <sys/ioctl.h>
+#include <cstring>
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/process/process.h"
 
@@ -37,7 +38,7 @@ Socket::~Socket() {
   }
   const Pointer peer = peer_.lock();
   if (!peer || type_ == SOCK_DGRAM) return;
-  if (input_bytes_ > 0 && !(is_tcp() && peer->is_reset_))
+  if ((input_bytes_ > 0 || AbortsOnClose()) && !(is_tcp() && peer->is_reset_))
     peer->Reset(is_tcp() && peer->has_no_more_input_ ? EPIPE : ECONNRESET);
   peer->has_no_more_input_ = true;
   if (is_local()) peer->has_no_more_output_ = true;
@@ -69,6 +70,14 @@ Result<SocketAddress> Socket::PeerName() const {
 bool Socket::has_option(int level, int option) const {
   const auto found = options.find({level, option});
   return found != options.end() && found->second.find_first_not_of('\0') != std::string::npos;
+}
+
+bool Socket::AbortsOnClose() const {
+  const auto found = options.find({SOL_SOCKET, SO_LINGER});
+  if (!is_tcp() || found == options.end() || !PeerName()) return false;
+  linger wanted;
+  std::memcpy(&wanted, found->second.data(), sizeof wanted);
+  return wanted.l_onoff != 0 && wanted.l_linger == 0;
 }
 
 bool Socket::is_full() const {

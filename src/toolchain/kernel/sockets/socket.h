@@ -69,6 +69,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool has_option(int level, int option) const;
   bool has_room_for_caller() const { return !is_local() || callers_.size() <= backlog_; }
   bool is_full() const;
+  bool AbortsOnClose() const;  // It is to linger for no time.
 
   bool Covers(const SocketAddress& address) const;
   bool Clashes(const SocketAddress& address) const;
