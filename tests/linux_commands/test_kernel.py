@@ -147,3 +147,19 @@ def test_closing_with_no_time_to_linger_resets_the_peer(tine, folder):
                 print("reset")""")
     native = subprocess.check_output(["/usr/bin/python3", folder / "linger.py"], text=True)
     assert text_of(tine, folder, "python3 linger.py") == native == "b''\nreset\nb''\n"
+
+
+@pytest.mark.parametrize("write", ['echo "SEED = $seed" >settings.py', 'sed -i "s/[0-9]/$seed/" settings.py',
+                                   'timeout 60 sh -c "echo SEED = $seed | cat >settings.py"'])
+def test_a_file_that_is_written_again_after_a_program_is_newer_by_whole_seconds(write, tine, folder):
+    (folder / "settings.py").write_text("SEED = 0\n")
+    build = "perl -e 'system qw(cp settings.py built) if !-e q(built) or -M q(settings.py) < -M q(built)'"
+    script = f"for seed in 1 2 3; do {write}; python3 -c 'import settings; print(settings.SEED)'; {build}; cat built; done"
+    assert text_of(tine, folder, script) == "".join(f"{seed}\nSEED = {seed}\n" for seed in (1, 2, 3))
+
+
+def test_the_dates_of_files_spend_neither_a_sleep_nor_a_limit(tine, folder):
+    writers = "for i in $(seq 100); do date >f; done"
+    script = f"date >f; timeout 0.9 sh -c '{writers}' && timeout 30 sh -c '{writers}' && date +%s%N && sleep 2 && date +%s%N"
+    start, end = map(int, text_of(tine, folder, script).split())
+    assert 2e9 < end - start < 2.1e9

@@ -6,6 +6,7 @@
 #include "toolchain/kernel/files/disk_files.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/scheduler.h"
 
 namespace tine::kernel {
 namespace {
@@ -111,7 +112,7 @@ constexpr TwoTimes kBothNow = {timespec{0, UTIME_NOW}, timespec{0, UTIME_NOW}};
 // A time that the file system cannot hold becomes the nearest that it can, as on Linux.
 Result<Nanoseconds> NewTime(timespec wanted, Nanoseconds old) {
   if (wanted.tv_nsec == UTIME_OMIT) return old;
-  if (wanted.tv_nsec == UTIME_NOW) return Now();
+  if (wanted.tv_nsec == UTIME_NOW) return DateChangeOfFile();
   wanted.tv_sec = std::max(wanted.tv_sec, 0L);
   return std::min(TRY(ToNanoseconds(wanted)), kNever / 2);
 }

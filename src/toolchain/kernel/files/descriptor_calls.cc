@@ -51,6 +51,7 @@ Result<FilePointer> Open(int folder, const std::string& path, int flags, std::ui
   const auto make = [&](const InodePointer& in) -> Result<FilePointer> {
     TRY(CheckMayChange(*in));
     const InodePointer inode = Inode::Make(S_IFREG | (mode & 07777 & ~ThisProcess().umask));
+    inode->NoteModified();
     if (is_nameless) {
       inode->parent = in;
       inode->name = "#";

@@ -4,6 +4,7 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/files/images.h"
+#include "toolchain/kernel/process/scheduler.h"
 
 namespace tine::kernel {
 namespace {
@@ -25,6 +26,8 @@ InodePointer Inode::Make(std::uint32_t mode, Behaviour behaviour) {
   inode->behaviour = std::make_unique<Behaviour>(std::move(behaviour));
   return inode;
 }
+
+void Inode::NoteModified() { modified = changed = DateChangeOfFile(); }
 
 std::string Inode::Path() const {
   std::string path;

@@ -44,7 +44,7 @@ class Inode : public std::enable_shared_from_this<Inode> {
   std::string Path() const;
   std::string Target() const { return behaviour && behaviour->text ? behaviour->text() : target; }
   struct stat Status();
-  void NoteModified() { modified = changed = Now(); }
+  void NoteModified();
 
   // These are for a folder.
   InodePointer Find(const std::string& entry);  // Null if there is none.

@@ -122,6 +122,7 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   Process& process = ThisProcess();
   if (IsDebugged()) StopAtEndOfProcess(wait_status);
   if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
+  NoteEndOfProcess();
   if (process.id == kFirstProcessId) BeginEndOfTest(wait_status, cause);
   if (CountLiveProcesses() == 1) EndTestIfFirstProcessHas();
   EndOtherThreads();

@@ -13,10 +13,14 @@ constexpr Nanoseconds kTimePerTick = 8;
 constexpr Nanoseconds kTimePerCall = 1000;
 constexpr std::uint64_t kTicksPerCall = 128;
 constexpr std::uint64_t kUsualSlice = 1 << 16;
+// A limit that is nearer than this would lose too much of its time to the date of a file.
+constexpr Nanoseconds kNearDeadline = 10 * kSecond;
 
 constinit Random slices;
 constinit std::uint64_t slice_left = 0;
 constinit bool has_given_up_turn = false;
+constinit Nanoseconds last_change_of_file = 0;
+constinit Nanoseconds next_change_of_file = 0;  // At the earliest.
 
 // One slice in four is shorter, by up to 512 times, so that even a brief race has several outcomes.
 std::uint64_t DrawSlice() {
@@ -60,12 +64,17 @@ void Spend(std::uint64_t ticks, Nanoseconds time) {
   FailTest(Text("deadlock: ", waiters, count > kMostNamed ? ", and more" : ""));
 }
 
-void JumpClock() {
-  EndTestIfFirstProcessHas();
+Nanoseconds NextDeadline() {
   Nanoseconds next = Timer::NextExpiry();
   for (const auto& thread : AllThreads()) {
     if (!thread->process->is_stopped) next = std::min(next, thread->call.deadline);
   }
+  return next;
+}
+
+void JumpClock() {
+  EndTestIfFirstProcessHas();
+  const Nanoseconds next = NextDeadline();
   if (next == kNever) FailAsDeadlocked();
   test_clock.now = next;
   // A timer may tick for ever, and wake nobody.
@@ -117,5 +126,14 @@ bool IsAlone() {
 std::uint64_t TicksLeftInSlice() { return slice_left; }
 void SpendTicks(std::uint64_t ticks) { Spend(ticks, ticks * kTimePerTick); }
 void SpendOnCall() { Spend(kTicksPerCall, kTimePerCall); }
+
+void NoteEndOfProcess() {
+  if (IsAlone()) next_change_of_file = (last_change_of_file / kSecond + 1) * kSecond;
+}
+
+Nanoseconds DateChangeOfFile() {
+  if (Now() < next_change_of_file && NextDeadline() >= Now() + kNearDeadline) test_clock.now = next_change_of_file;
+  return last_change_of_file = Now();
+}
 
 }  // namespace tine::kernel

@@ -22,4 +22,10 @@ std::uint64_t TicksLeftInSlice();
 void SpendTicks(std::uint64_t ticks);
 void SpendOnCall();
 
+// The work of a process that is alone takes no time on the clock, though it may have taken hours. Python's cache and
+// many scripts compare files' times in whole seconds, so what is changed after such a process is dated in a later
+// second than what was changed before it.
+void NoteEndOfProcess();
+Nanoseconds DateChangeOfFile();  // It may move the clock on to that.
+
 }  // namespace tine::kernel
