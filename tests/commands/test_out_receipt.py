@@ -1,5 +1,6 @@
 """An --out folder holds its own receipt, so whoever fills it next leaves the user's files and no stale ones (W120)."""
 
+import base64
 import collections
 import fcntl
 import os
@@ -16,6 +17,13 @@ from harness.processes import wait_until
 SEEDS = range(int(os.environ.get("TINE_OUT_SEEDS", "8")))
 HEADER = "# SystemC::Coverage-3\n"
 SUM = "coverage.dat"
+# A receipt that names alu/waves.vcd, which holds "1".
+VERSION_1 = (
+    "dGluZSAtLW91dCByZWNlaXB0IDEKOWY1ZTNmNzkxZjA0NGMxNjIzNDA4MWQ2YWM5ZmIwNmY5ZTg2NDEzODk2Zjk0ODNiMjdmODAzOGYxNjViYmRjNQoB"
+    "kt67q7r5srQPuy+pqQwmq37bnZttufFkN7/vzSNr4H4UZpw4q8bBKC74vJ0BfJ6/talRhYvbx/2Y5imnj66TJMH/WtsrYsc59cI/rmmhsOGJ5KnTpKQB"
+    "Aw5hbHUvc3RkZXJyLmxvZwAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAOYWx1L3N0ZG91dC5sb2cAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"
+    "AAAAAAAAAAAAAAAADWFsdS93YXZlcy52Y2QB1jvZqCavkcH+o3GWWmThHuIPE+RrX1LFmQETZgWzpIcA"
+)
 
 
 def covering(point, count):
@@ -192,6 +200,22 @@ def test_a_damaged_receipt_makes_the_files_the_users(tine, subject, tmp_path):
     (out / RECEIPT).write_bytes((out / RECEIPT).read_bytes()[:-1])
     outcome = tine("run", "--out", out, "--tests", write_list(tmp_path, {"alu": []}), subject)
     assert outcome.code == 0 and "is damaged" in outcome.stderr and "alu/waves.vcd" in files_in(out), outcome
+
+
+def test_a_script_that_reads_every_file_as_text_finds_only_the_tests_words(tine, subject, tmp_path):
+    out = tmp_path / "results"
+    tine.check("run", "--out", out, "--tests", write_list(tmp_path, {"alu": ["write=mismatch.log,1"]}), subject)
+    texts = {file.name: file.read_text(encoding="ascii") for file in out.rglob("*") if file.is_file()}
+    assert texts[RECEIPT].replace("\n", "").isprintable() and "mismatch" not in texts[RECEIPT]
+
+
+def test_a_receipt_of_version_1_is_read(tine, subject, tmp_path):
+    out = tmp_path / "results"
+    (out / "alu").mkdir(parents=True)
+    (out / "alu/waves.vcd").write_text("1")
+    (out / RECEIPT).write_bytes(base64.b64decode(VERSION_1))
+    outcome = tine("run", "--out", out, "--tests", write_list(tmp_path, {"alu": []}), subject)
+    assert outcome.code == 0 and "is damaged" not in outcome.stderr and "alu/waves.vcd" not in files_in(out), outcome
 
 
 def test_no_output_takes_the_receipts_place(tine, compile_program):

@@ -1,13 +1,12 @@
 #include "cluster/etcd/gateway_json.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 #include <charconv>
 #include <map>
 
 #include "base/bytes.h"
 #include "base/error_code.h"
+#include "net/base64.h"
 
 namespace tine::etcd {
 namespace {
@@ -17,20 +16,7 @@ constexpr std::uint64_t kInvalidArgument = 3;
 constexpr std::uint64_t kNotFound = 5;
 constexpr std::uint64_t kOutOfRange = 11;
 
-std::string ToBase64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<std::uint8_t*>(text.data()), AsBytes(bytes).data(), static_cast<int>(bytes.size()));
-  return text;
-}
-
-std::string BytesField(const Json& object, const char* name) {
-  const std::string text = TextField(object, name);
-  std::string bytes(text.size(), '\0');
-  const int size = EVP_DecodeBlock(reinterpret_cast<std::uint8_t*>(bytes.data()), AsBytes(text).data(),
-                                   static_cast<int>(text.size()));
-  bytes.resize(std::max(size - text.ends_with("=") - text.ends_with("=="), 0));
-  return bytes;
-}
+std::string BytesField(const Json& object, const char* name) { return FromBase64(TextField(object, name)); }
 
 // The least key beyond all that start with `prefix`. For etcd, a zero byte means that there is no end.
 std::string PrefixEnd(std::string prefix) {

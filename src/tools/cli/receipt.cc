@@ -7,6 +7,7 @@
 
 #include "base/relative_name.h"
 #include "base/small_file.h"
+#include "net/base64.h"
 
 namespace tine {
 namespace {
@@ -14,9 +15,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDraftName = ".tine-out.new";
-constexpr std::string_view kHeader = "tine --out receipt 1\n";
+constexpr std::string_view kHeader = "tine --out receipt 2\n";
+constexpr std::string_view kBinaryHeader = "tine --out receipt 1\n";
 
-std::string StartFor(ByteView encoded) { return fmt::format("{}{}\n", kHeader, HashBytes(encoded).Hex()); }
+std::string StartFor(std::string_view header, std::string_view body) {
+  return fmt::format("{}{}\n", header, HashBytes(AsBytes(body)).Hex());
+}
 
 bool HasName(const Fd& file, const fs::path& path) {
   struct stat opened{}, named{};
@@ -32,9 +36,12 @@ Result<Receipt> Receipt::Read(const fs::path& folder) {
   if (std::error_code error; !fs::is_regular_file(path, error)) return Receipt();
   const std::string text = TRY(ReadSmallFile(path));
   if (text.empty()) return Receipt();
-  const ByteView encoded = AsBytes(text).subspan(std::min(text.size(), StartFor({}).size()));
-  if (!text.starts_with(StartFor(encoded))) return Fail(ErrorKind::kUnavailable, "{} is damaged", path.native());
-  Receipt receipt = TRY(Decode<Receipt>(encoded, "receipt"));
+  const bool is_binary = text.starts_with(kBinaryHeader);
+  const std::string_view header = is_binary ? kBinaryHeader : kHeader;
+  const std::string_view body = std::string_view(text).substr(std::min(text.size(), StartFor(header, {}).size()));
+  if (!text.starts_with(StartFor(header, body))) return Fail(ErrorKind::kUnavailable, "{} is damaged", path.native());
+  const std::string encoded = is_binary ? std::string(body) : FromBase64(body);
+  Receipt receipt = TRY(Decode<Receipt>(AsBytes(encoded), "receipt"));
   receipt.Forget([](const File& file) { return !IsPlainRelativeName(file.name); });
   return receipt;
 }
@@ -70,8 +77,9 @@ ReceiptLock::~ReceiptLock() {
 
 Result<> ReceiptLock::Save(const Receipt& receipt) {
   const fs::path draft = path_.parent_path() / kDraftName;
-  const Bytes encoded = Encode(receipt);
-  const std::string text = receipt.deliveries.empty() ? "" : StartFor(encoded).append(AsText(encoded));
+  // Text, since users' scripts read every file of the folder.
+  const std::string body = ToBase64(AsText(Encode(receipt)));
+  const std::string text = receipt.deliveries.empty() ? "" : StartFor(kHeader, body) + body;
   Fd file = TRY(Fd::Open(draft, O_RDWR | O_CREAT | O_EXCL, DEFFILEMODE));
   flock(file.get(), LOCK_EX);
   if (!file.WriteAt(0, AsBytes(text)) || (fsync(file.get()) != 0 && errno != EINVAL) ||
