@@ -25,4 +25,6 @@ The last row suggests that `coherence_check` is slow with 1 GiB because its hash
 
 **Breaks:** P75.
 
-**Known issue:** A job whose tasks read each other's data in every round can be slower on several nodes than on one. If its data is also read at random and does not fit in `--memory`, it may take very long.
+**Known issue:** A job whose tasks read each other's data in every round can be slower on a cluster; run it on one node with enough `--memory`.
+
+**In full:** A job whose tasks read each other's data in every round can be slower on several nodes than on one. If its data is also read at random and does not fit in `--memory`, it may take very long.

@@ -16,4 +16,6 @@
 
 **Breaks:** P64.
 
-**Known issue:** A run with `--verify` waits while all nodes of one of its halves are down: one node of three, or two of five. Restart them, or submit the job again.
+**Known issue:** A run with `--verify` waits while one of its two halves of the cluster is down; restart those nodes, or submit it again.
+
+**In full:** A run with `--verify` waits while all nodes of one of its halves are down: one node of three, or two of five. Restart them, or submit the job again.

@@ -17,4 +17,6 @@ That a queued run does not move to an idle node, that `import` waits behind jobs
 
 **Breaks:** P74.
 
-**Known issue:** A job whose program takes a large part of its lead's `--memory` waits for as long as smaller ones keep coming. Raise `--memory`.
+**Known issue:** A job whose program takes much of a node's memory waits for as long as smaller ones keep coming; raise `--memory`.
+
+**In full:** A job whose program takes a large part of its lead's `--memory` waits for as long as smaller ones keep coming. Raise `--memory`.

@@ -17,4 +17,6 @@ The other admitted cases were not tried: state that grows quickly, a tight disk,
 
 **Breaks:** P100.
 
-**Known issue:** A task takes no checkpoint after its first fork, or while it grows by over 10 MB a second. If its node is lost, it repeats that work.
+**Known issue:** A task takes no checkpoint after its first fork, or while it grows by over 10 MB a second, so it repeats that work if its node is lost.
+
+**In full:** A task takes no checkpoint after its first fork, or while it grows by over 10 MB a second. If its node is lost, it repeats that work.

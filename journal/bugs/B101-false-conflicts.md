@@ -38,4 +38,6 @@ The frames of a handler that jumps out stay, since a false conflict is better th
 
 **Breaks:** P24.
 
-**Known issue:** Siblings whose handlers leave one inherited `sigaltstack` by `siglongjmp` conflict there. Have each child allocate its own.
+**Known issue:** Children that leave one inherited `sigaltstack` by `siglongjmp` conflict; have each allocate its own.
+
+**In full:** Siblings whose handlers leave one inherited `sigaltstack` by `siglongjmp` conflict there. Have each child allocate its own.

@@ -22,4 +22,6 @@
 
 **Breaks:** P122.
 
-**Known issue:** An input that runs share counts against the quota for each, if they have over 64 inputs of which some differ.
+**Known issue:** If runs have over 64 inputs, one that they share may count against the quota for each run; raise the quota.
+
+**In full:** An input that runs share counts against the quota for each, if they have over 64 inputs of which some differ.

@@ -12,4 +12,6 @@
 
 **Breaks:** P98.
 
-**Known issue:** Thousands of guarded stacks, as of SystemC's threads, take quadratic time, which a test's `timeout` does not count: about a minute for 10,000.
+**Known issue:** Thousands of SystemC threads take quadratic time, which a test's `timeout` does not count; give the job a `--timeout`.
+
+**In full:** Thousands of guarded stacks, as of SystemC's threads, take quadratic time, which a test's `timeout` does not count: about a minute for 10,000.

@@ -16,4 +16,6 @@
 
 **Breaks:** P39.
 
-**Known issue:** A run with over 16 MiB of files is "acknowledged in parts". With more than two nodes down, it may give its result but only some of its files. The command then exits with 4, and names the nodes to start.
+**Known issue:** With more than two nodes down, a run with over 16 MiB of files may deliver only some of them; start the nodes that it names.
+
+**In full:** A run with over 16 MiB of files is "acknowledged in parts". With more than two nodes down, it may give its result but only some of its files. The command then exits with 4, and names the nodes to start.

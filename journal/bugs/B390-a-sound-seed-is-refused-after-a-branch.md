@@ -14,4 +14,6 @@
 
 **Breaks:** P94.
 
-**Known issue:** After a shared boot that used or read Verilator's seed, a test with several seeds is refused if it gives `srand` or an engine of `<random>` a computed seed, even a sound one. Pass its own seed, a number just drawn or a literal, or branch earlier.
+**Known issue:** After a shared boot, a test that gives `srand` or `<random>` a computed seed may be refused; pass its own seed, or branch earlier.
+
+**In full:** After a shared boot that used or read Verilator's seed, a test with several seeds is refused if it gives `srand` or an engine of `<random>` a computed seed, even a sound one. Pass its own seed, a number just drawn or a literal, or branch earlier.

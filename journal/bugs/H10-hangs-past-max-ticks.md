@@ -26,4 +26,6 @@ assembly. Rules version 10: a sound tree of forks under a cap can now fail, if i
 
 **Breaks:** P19.
 
-**Known issue:** `max_ticks` does not stop a loop in a prebuilt library, a file of assembly, or a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a use of `.`, data, a macro, a string, or a label that is exported or has its address taken. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such jobs a `--timeout`.
+**Known issue:** `max_ticks` does not stop a loop in a prebuilt library or in some assembly, so give such a job a `--timeout`.
+
+**In full:** `max_ticks` does not stop a loop in a prebuilt library, a file of assembly, or a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a use of `.`, data, a macro, a string, or a label that is exported or has its address taken. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such jobs a `--timeout`.

@@ -36,4 +36,6 @@ To let a heap with holes go a sixteenth further left one abort in 30, so it was 
 
 **Breaks:** P64.
 
-**Known issue:** Tests that each write to so many scattered pages that only one fits its node, and that then fork, can now and then abort their list on several slots. Raise `--memory`, or use fewer slots.
+**Known issue:** Tests that each nearly fill a node's memory and then fork can abort their list; raise `--memory`, or use fewer slots.
+
+**In full:** Tests that each write to so many scattered pages that only one fits its node, and that then fork, can now and then abort their list on several slots. Raise `--memory`, or use fewer slots.

@@ -4,7 +4,9 @@
 
 **Breaks:** P93.
 
-**Known issue:** Under `max_time` or `branch_at`, a sound test still fails if its `sc_time_stamp()` follows a null pointer within a function of another file, or needs a lock that is held around `eval()`. Have it return a plain global.
+**Known issue:** Under `max_time` or `branch_at`, an `sc_time_stamp()` that needs a pointer or a lock can fail a test; have it return a global.
+
+**In full:** Under `max_time` or `branch_at`, a sound test still fails if its `sc_time_stamp()` follows a null pointer within a function of another file, or needs a lock that is held around `eval()`. Have it return a plain global.
 
 **Found by:** An independent tester of Verilator benches.
 

@@ -27,4 +27,6 @@ encoded and decoded (1.6 kB), and the cache's entries (0.5 kB).
 
 **Breaks:** P73.
 
-**Known issue:** A job that is aborted because its tests leave too many files, such as half a million on 512 MiB, can take its lead to nearly twice its `--memory` while that is recorded.
+**Known issue:** A job that is aborted for leaving too many files can take a node to twice its `--memory`; leave the host that much room.
+
+**In full:** A job that is aborted because its tests leave too many files, such as half a million on 512 MiB, can take its lead to nearly twice its `--memory` while that is recorded.

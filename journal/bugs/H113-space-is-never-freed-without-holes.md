@@ -18,4 +18,6 @@
 
 **Breaks:** P60, P64.
 
-**Known issue:** On a file system that cannot punch holes, such as NFS before 4.2, a purge frees little, and a job of many rounds that spills can fill the disk and be aborted.
+**Known issue:** On a file system that cannot punch holes, such as NFS before 4.2, little space is ever freed; keep Tine's data on a local disk.
+
+**In full:** On a file system that cannot punch holes, such as NFS before 4.2, a purge frees little, and a job of many rounds that spills can fill the disk and be aborted.

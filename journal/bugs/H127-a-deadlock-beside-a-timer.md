@@ -18,4 +18,6 @@
 
 **Breaks:** P98.
 
-**Known issue:** A test that is in a deadlock with a tool is not stopped by its `timeout` while either has a timer set. Give the job a `--timeout`. Within a tool, the `timeout` command does not end its child, and a wait that only an uncaught `alarm` ends counts against the test's `timeout`.
+**Known issue:** A test that deadlocks with a tool outlasts its `timeout` while either has a timer set; give the job a `--timeout`.
+
+**In full:** A test that is in a deadlock with a tool is not stopped by its `timeout` while either has a timer set. Give the job a `--timeout`. Within a tool, the `timeout` command does not end its child, and a wait that only an uncaught `alarm` ends counts against the test's `timeout`.

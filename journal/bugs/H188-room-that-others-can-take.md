@@ -16,4 +16,6 @@ The vault's part did not show: with each vault's reserve deleted and the disks f
 
 **Breaks:** P69.
 
-**Known issue:** If something else fills a disk while etcd starts, or after `cluster down`, that member may end when its log file is full, until other files are deleted.
+**Known issue:** If another program fills a node's disk while etcd is stopped or starting, that etcd may exit; free some space.
+
+**In full:** If something else fills a disk while etcd starts, or after `cluster down`, that member may end when its log file is full, until other files are deleted.

@@ -20,4 +20,6 @@ This page is open because nothing shows that a restart would have cured the memb
 
 **Breaks:** P69.
 
-**Known issue:** Once, a member of etcd did not vote again after its disk had hung. Its node now restarts such a member. If it still does not vote while the others have a quorum, stop the node, remove `etcd/` from its data folder and start it.
+**Known issue:** A member of etcd once did not vote after its disk had hung; if so, stop its node, remove `etcd/` from its data folder and start it.
+
+**In full:** Once, a member of etcd did not vote again after its disk had hung. Its node now restarts such a member. If it still does not vote while the others have a quorum, stop the node, remove `etcd/` from its data folder and start it.

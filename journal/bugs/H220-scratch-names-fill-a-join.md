@@ -17,4 +17,6 @@ The change that brought the names stays, since without it a parent saw no such f
 
 **Breaks:** P64.
 
-**Known issue:** A join whose children leave hundreds of thousands of files in `/tmp` can abort the job, once their names take a sixth of `--memory`. Have the children remove them, or fork with `only(...)`.
+**Known issue:** Children that leave hundreds of thousands of files in `/tmp` can abort the job at their join; have them remove the files.
+
+**In full:** A join whose children leave hundreds of thousands of files in `/tmp` can abort the job, once their names take a sixth of `--memory`. Have the children remove them, or fork with `only(...)`.

@@ -18,4 +18,6 @@ The seed passes at 2ce7573b, where it may tell another story. So did 200 more fr
 
 **Breaks:** P81.
 
-**Known issue:** In one simulation of 9,550, jobs never ended after etcd was restored twice amid a partial cut and changes of the cluster. The cause is unknown. Mend the network, and finish any change, before a restore.
+**Known issue:** In one simulation, jobs never ended after etcd was restored amid other faults; mend the network and finish any change first.
+
+**In full:** In one simulation of 9,550, jobs never ended after etcd was restored twice amid a partial cut and changes of the cluster. The cause is unknown. Mend the network, and finish any change, before a restore.

@@ -15,4 +15,6 @@ which is some 25 MiB more of results. So an owner now has at most 64 children on
 
 **Breaks:** P64, P75.
 
-**Known issue:** On about 1,000 nodes of 128 MiB, a job of tens of thousands of tasks may be aborted for its lead's memory, though it fits on fewer nodes. Give the nodes more `--memory`.
+**Known issue:** On about 1,000 nodes of 128 MiB, a job with very many tasks may be aborted; raise `--memory`.
+
+**In full:** On about 1,000 nodes of 128 MiB, a job of tens of thousands of tasks may be aborted for its lead's memory, though it fits on fewer nodes. Give the nodes more `--memory`.

@@ -14,4 +14,6 @@
 
 **Breaks:** P64.
 
-**Known issue:** Without a cluster, a run whose children append to one file is aborted if `TINE_HOME` has no room for that file beside their saved parts. It keeps those parts. Keep twice the answer's size free.
+**Known issue:** Without a cluster, a run whose children append to one file needs twice that file's size free in `TINE_HOME`, or is aborted.
+
+**In full:** Without a cluster, a run whose children append to one file is aborted if `TINE_HOME` has no room for that file beside their saved parts. It keeps those parts. Keep twice the answer's size free.

@@ -17,4 +17,6 @@ A smaller `Step`, with its rare fields behind a pointer, would take about 10.
 
 **Breaks:** P73.
 
-**Known issue:** While tens of thousands of small children wait behind a late one, their lead can use three quarters of a `--memory` of 128 MiB. Give such nodes more.
+**Known issue:** Tens of thousands of children that wait behind a late one can take most of a node of 128 MiB; raise `--memory`.
+
+**In full:** While tens of thousands of small children wait behind a late one, their lead can use three quarters of a `--memory` of 128 MiB. Give such nodes more.

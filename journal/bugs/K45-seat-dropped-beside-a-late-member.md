@@ -21,4 +21,6 @@ The trial was given up, since a lost quorum loses no run, and `recover` mends it
 
 **Breaks:** P72.
 
-**Known issue:** While `drain`, `remove` or `replace` moves a member of etcd, etcd can lose one member fewer than usual. If that costs its quorum, `cluster status` says so, and `tine cluster recover` goes on, aborting the jobs in flight. Change the cluster while its other nodes are healthy.
+**Known issue:** While `drain`, `remove` or `replace` moves a member of etcd, etcd survives one loss fewer; do that while the other nodes are healthy.
+
+**In full:** While `drain`, `remove` or `replace` moves a member of etcd, etcd can lose one member fewer than usual. If that costs its quorum, `cluster status` says so, and `tine cluster recover` goes on, aborting the jobs in flight. Change the cluster while its other nodes are healthy.

@@ -20,4 +20,6 @@ The second's case `joining` was aborted in 11 runs of 16 at 17e3f3b, and in none
 
 **Breaks:** P13.
 
-**Known issue:** A child that is never joined, and that makes very many logged calls, can keep up to a quarter of its lead's `--memory`. So a job that needs nearly all of it may be aborted because of that child. Raise `--memory`, or do not fork it.
+**Known issue:** A child that is never joined but logs very many values can keep a quarter of a node's memory; raise `--memory`, or do not fork it.
+
+**In full:** A child that is never joined, and that makes very many logged calls, can keep up to a quarter of its lead's `--memory`. So a job that needs nearly all of it may be aborted because of that child. Raise `--memory`, or do not fork it.

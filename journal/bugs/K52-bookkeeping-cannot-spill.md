@@ -16,4 +16,6 @@
 
 **Breaks:** P64.
 
-**Known issue:** A job whose bookkeeping does not fit in a node's `--memory`, such as 250,000 scattered written blocks on 128 MiB, is aborted and does not spill. Raise `--memory`.
+**Known issue:** A job that writes to very many scattered blocks, such as 250,000 on a node of 128 MiB, is aborted; raise `--memory`.
+
+**In full:** A job whose bookkeeping does not fit in a node's `--memory`, such as 250,000 scattered written blocks on 128 MiB, is aborted and does not spill. Raise `--memory`.

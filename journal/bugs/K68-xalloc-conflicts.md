@@ -20,4 +20,6 @@ One under `only(...)` does not. One that is never joined gets no index, except [
 
 **Breaks:** P15.
 
-**Known issue:** Two tasks with different parents that each call `pthread_key_create` and keep the key conflict if their names pick the same one: about one program in 4,000, if the children of 1,024 parents do so. Make the call once, before the fork.
+**Known issue:** Tasks with different parents that each call `pthread_key_create` can, rarely, conflict; call it once, before the fork.
+
+**In full:** Two tasks with different parents that each call `pthread_key_create` and keep the key conflict if their names pick the same one: about one program in 4,000, if the children of 1,024 parents do so. Make the call once, before the fork.

@@ -24,4 +24,6 @@ And neither would be enough: a job that ends writes its log into the vault while
 
 **Breaks:** P64.
 
-**Known issue:** If a disk fills while a job's input log takes over half of that disk, and no other node can take the copy, the job is aborted after a minute. Give nodes disks of over twice their `--memory`.
+**Known issue:** A job is aborted if its input log takes over half of a disk that then fills; give nodes disks of over twice their `--memory`.
+
+**In full:** If a disk fills while a job's input log takes over half of that disk, and no other node can take the copy, the job is aborted after a minute. Give nodes disks of over twice their `--memory`.

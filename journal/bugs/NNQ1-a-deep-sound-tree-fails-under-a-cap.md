@@ -21,4 +21,6 @@ The other test there shows that the failure is the same on one node and three, w
 
 **Breaks:** P22.
 
-**Known issue:** Under `max_ticks`, a tree of forks that would end can fail as "a recursion of forks": if, more than 32 levels down, over 32 of its tasks fork, or if it has over a million that do. The bound grows with the cap, by one such deep task for each 128 ticks. Raise `max_ticks`.
+**Known issue:** Under `max_ticks`, a very deep or very large tree of forks can fail as "a recursion of forks"; raise `max_ticks`.
+
+**In full:** Under `max_ticks`, a tree of forks that would end can fail as "a recursion of forks": if, more than 32 levels down, over 32 of its tasks fork, or if it has over a million that do. The bound grows with the cap, by one such deep task for each 128 ticks. Raise `max_ticks`.

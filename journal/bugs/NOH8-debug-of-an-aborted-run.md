@@ -16,4 +16,6 @@
 
 **Breaks:** P68.
 
-**Known issue:** If a parent hung before forking a task, and had been abandoned or was lost with its node or process, `tine debug --task` of that task waits for ever, after saying that it may. Press Ctrl-C, and debug the parent.
+**Known issue:** `tine debug --task` can wait for ever for a task whose parent hung before forking it; press Ctrl-C, and debug the parent.
+
+**In full:** If a parent hung before forking a task, and had been abandoned or was lost with its node or process, `tine debug --task` of that task waits for ever, after saying that it may. Press Ctrl-C, and debug the parent.

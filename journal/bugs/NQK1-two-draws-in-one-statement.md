@@ -12,4 +12,6 @@
 
 **Breaks:** P24.
 
-**Known issue:** A bench that draws two random numbers in one statement may get them in another order than its g++ build does. To compare the two seed for seed, make the plain build with clang.
+**Known issue:** Two random draws in one statement may come in another order than with g++; to compare, make the plain build with clang.
+
+**In full:** A bench that draws two random numbers in one statement may get them in another order than its g++ build does. To compare the two seed for seed, make the plain build with clang.

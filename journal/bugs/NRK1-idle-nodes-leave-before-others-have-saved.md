@@ -13,4 +13,6 @@ It should stay until none is saving, but only a client can ask that.
 
 **Breaks:** P100.
 
-**Known issue:** When all nodes stop at once, a task that reads the clock, or logs other values, is not saved if a busy host or disk holds it up for 2 s. It goes on from its last checkpoint, as after a crash.
+**Known issue:** When a whole cluster is stopped on busy hosts, a task that reads the clock may have to repeat its work since its last checkpoint.
+
+**In full:** When all nodes stop at once, a task that reads the clock, or logs other values, is not saved if a busy host or disk holds it up for 2 s. It goes on from its last checkpoint, as after a crash.

@@ -21,4 +21,6 @@ A sound fix has the steward, which knows whether it still wants the proposal, en
 
 **Breaks:** P76.
 
-**Known issue:** A node that cannot reach a run's holders may keep spare files of that run until it can, and log "this vault was that of" another node. Mend the network; no disk needs moving.
+**Known issue:** A node that is cut off may keep spare files and log "this vault was that of" another node; mend the network, and move no disk.
+
+**In full:** A node that cannot reach a run's holders may keep spare files of that run until it can, and log "this vault was that of" another node. Mend the network; no disk needs moving.

@@ -6,7 +6,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 Numbers from 101 were found by independent testers at 1f509984 (release 0.5.0) or later. **A** is a hole that this journal or the manual
 admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 leaks.
 *A limit* is something that no rule can remove; [limits.md](../../docs/limits.md#what-tine-cannot-rule-out) lists those.
-`scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages.
+`scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages. An open bug's **Known issue** is
+the one short sentence that the README shows: what happens, and what to do. Any further detail follows it under **In full**.
 
 | Id | What happened | Status |
 |---|---|---|
