@@ -26,8 +26,7 @@ foreach(folder vendor-completions site-functions)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/completion.zsh DESTINATION share/zsh/${folder} RENAME _tine)
 endforeach()
 
-install(FILES ../README.md ../CHANGELOG.md ../LICENSE DESTINATION share/doc/tine)
-install(DIRECTORY ../docs ../examples DESTINATION share/doc/tine USE_SOURCE_PERMISSIONS)
+include(manual.cmake)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Tine's maintainers")

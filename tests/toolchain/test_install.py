@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -63,3 +64,19 @@ def test_systemd_accepts_the_unit(tmp_path):
     (tmp_path / "tine-node@n0.service").write_text(unit)
     done = subprocess.run(["systemd-analyze", "verify", tmp_path / "tine-node@n0.service"], capture_output=True, text=True)
     assert done.returncode == 0 and "tine-node" not in done.stderr, done.stderr
+
+
+def test_the_manual_is_installed_without_the_journal_or_what_its_commands_leave(tmp_path):
+    source = tmp_path / "source"
+    shipped = ["README.md", "CHANGELOG.md", "LICENSE", "docs/tests.md", "examples/icarus/tests.toml", "examples/steps/tb.sv"]
+    left = ["icarus/tools.img", "steps/obj_dir/Vtb", "steps/steps.dir/Vtb.mk", "steps/results/a/stdout.log", "steps/results.xml"]
+    for name in [*shipped, "journal/README.md", "examples/steps/failure.fst", *(f"examples/{name}" for name in left)]:
+        (source / name).parent.mkdir(parents=True, exist_ok=True)
+        (source / name).touch()
+    (source / "packaging").mkdir()
+    shutil.copy(REPO / "packaging/manual.cmake", source / "packaging")
+    (source / "CMakeLists.txt").write_text("cmake_minimum_required(VERSION 3.25)\nproject(manual NONE)\ninclude(packaging/manual.cmake)\n")
+    sh("cmake", "-S", source, "-B", tmp_path / "build")
+    sh("cmake", "--install", tmp_path / "build", "--prefix", tmp_path / "prefix")
+    manual = tmp_path / "prefix/share/doc/tine"
+    assert {str(file.relative_to(manual)) for file in manual.rglob("*") if file.is_file()} == set(shipped)
