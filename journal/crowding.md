@@ -16,6 +16,7 @@ The last two were built; the others were set aside by reasoning.
 
 A run is *crowded out* if the others on that node hold over a quarter as much as it does, and a thirty-second of the node. Otherwise it is to blame, and is aborted as before.
 Without that margin, one small neighbour would keep a job that can never fit trying for hours.
+Holes that other runs left in the heap are in no account, so they excuse a run too, but only once, since they may be its own ([H963](bugs/H963-a-job-is-blamed-for-the-holes-of-others.md)).
 
 Standing back is a handover with a pause before it, so it needs no new state in etcd, and its answer is safe for the reasons that a failover's is. The pause is 2 to 6 s in the first epoch and doubles
 with each, up to 4 to 13 minutes. It differs from run to run, since no lead knows what the others will start. The run keeps its place on its lead meanwhile, or the queue would fill the room at once.
