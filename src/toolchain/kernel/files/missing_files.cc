@@ -13,10 +13,10 @@ constexpr std::size_t kMostKept = 256;
 constexpr std::size_t kMostReported = 8;
 constexpr std::size_t kMostPlaces = 4;
 
-// The loader, the C library, make and Python look for these as a matter of course.
-constexpr std::string_view kRoutineParts[] = {"/etc/ld.so.", "/locale",       "/glibc-hwcaps",      "/tls/",
-                                              "/gconv/",     "/__pycache__",  "/__init__.",         "._pth",
-                                              "/os.py",      "/lib/python31", "/.local/lib/python", "/selinux"};
+// The loader, the C library, make, Perl and Python look for these as a matter of course.
+constexpr std::string_view kRoutineParts[] = {
+    "/etc/ld.so.", "/locale",       "/glibc-hwcaps",      "/tls/",    "/gconv/", "/__pycache__", "/__init__.", "._pth",
+    "/os.py",      "/lib/python31", "/.local/lib/python", "/selinux", ".pmc"};
 constexpr std::string_view kRoutineNames[] = {
     "",         "tls", "x86_64", "haswell",    "localtime",      "nsswitch.conf", "resolv.conf", "host.conf",
     "gai.conf", "RCS", "SCCS",   "pyvenv.cfg", "pybuilddir.txt", "Setup.local",   "UTC0"};
