@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb bundle packages bench-packages test-packages bench-growth bench-history bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces whole-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb bundle packages bench-packages test-packages bench-growth bench-history bench-interfaces bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces whole-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -100,6 +100,10 @@ bench-memories: product
 # make bench-history ARGS="--nights 365 --tests 1000"
 bench-history: product
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/job_history.py $(ARGS)
+
+# make bench-interfaces ARGS="tests waivers --nodes 0"
+bench-interfaces: product
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/interfaces/interfaces.py $(ARGS)
 
 # make bench-growth ARGS="--scale 0.1"
 bench-growth: examples
