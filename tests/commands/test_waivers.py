@@ -57,6 +57,28 @@ def test_generated_lists_agree_with_a_plain_model(seed, tine, compile_program, t
     tine.check("replay", ran.result["run"])
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_hundreds_of_waivers_are_each_used_or_pointed_out(seed, tine, compile_program, tmp_path):
+    draw = random.Random(seed)
+    errors = {f"{draw.choice('abc')}{number}": draw.choice([None, draw.randrange(60)]) for number in range(80)}
+    waivers = [{"test": draw.choice(["*", "a*", "*-2", draw.choice([*errors])]), "error": f"bug {draw.randrange(90)}$", "reason": f"R{i}"}
+               for i in range(200)]
+    waivers.append({"test": "*", "error": f"bug {next(filter(None, errors.values()))}$", "reason": "the last, which is needed"})
+    tests = {name: {"args": [] if error is None else [f"say=%Error: a.sv:1: bug {error}"], "seeds": 2} for name, error in errors.items()}
+    ran = tine.run("--tests", write_list(tmp_path, tests, waivers), compile_program(SUBJECT))
+
+    def covering(name):
+        return [waiver for waiver in waivers if waiver["test"] == name[:-2] or fnmatch.fnmatch(name, waiver["test"])]
+
+    found = by_name(tine, ran.result["run"])
+    matching = {name: [waiver["reason"] for waiver in covering(name) if waiver["error"] == f"bug {errors[name[:-2]]}$"] for name in found}
+    needed = {reason for reasons in matching.values() for reason in reasons}
+    for name, test in found.items():
+        unneeded = [waiver["reason"] for waiver in covering(name) if errors[name[:-2]] is None and waiver["reason"] not in needed]
+        assert (test.get("waiver"), test.get("unneeded_waiver")) == ((matching[name] + [None])[0], ([None] + unneeded)[-1]), name
+    assert len(found) == 160 and {test["verdict"] for test in found.values()} == {"passed", "failed", "waived"}
+
+
 def by_task(tine, ran):
     return {test["task"]: name for name, test in by_name(tine, ran.result["run"]).items()}
 

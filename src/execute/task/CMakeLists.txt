@@ -24,7 +24,9 @@ target_sources(tine_task PRIVATE scout.cc)
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
 target_sources(tine_task PRIVATE attempt_coverage.cc coverage_report.cc coverage_sum.cc)
 target_sources(tine_task PRIVATE pass_pattern.cc plusargs.cc variables.cc waivers.cc)
-target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
+tine_library(compiled_pattern SOURCES compiled_pattern.cc LINKS tine_memory ${RE2_ARCHIVE})
+tine_test(compiled_pattern SOURCES compiled_pattern_test.cc)
+target_link_libraries(tine_task PRIVATE tine_compiled_pattern ${RE2_ARCHIVE})
 
 # Looking at a running test, and cancelling it.
 target_sources(tine_task PRIVATE attempt_looks.cc cancelled_test.cc test_window.cc unfinished_files.cc)

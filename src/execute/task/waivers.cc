@@ -1,23 +1,14 @@
 #include "execute/task/waivers.h"
 
-#include <re2/re2.h>
-
-#include <map>
-
 #include "base/glob.h"
+#include "execute/task/compiled_pattern.h"
 #include "execute/task/result.h"
 
 namespace tine {
 
 bool Waiver::Covers(std::string_view name) const { return is_for_section || test == name || MatchesGlob(test, name); }
 
-bool Waiver::Matches(std::string_view line) const {
-  // A few expressions are tried on many lines, and compiling one costs far more than that.
-  constexpr std::size_t kMostKept = 64;
-  thread_local std::map<std::string, RE2> compiled;
-  if (compiled.size() > kMostKept) compiled.clear();
-  return RE2::PartialMatch(line, compiled.try_emplace(error, error, RE2::Quiet).first->second);
-}
+bool Waiver::Matches(std::string_view line) const { return RE2::PartialMatch(line, *CompiledPattern(error)); }
 
 const Waiver* FindWaiver(std::span<const Waiver> waivers, std::string_view name, std::string_view reason) {
   // No more than a step keeps, so that a report agrees with the root.

@@ -126,22 +126,37 @@ TestCase CaseOfRoot(const RunRecord& record) {
 
 // A waiver is unneeded once all the tests that it covers have ended, and none with its error.
 void MarkUnneededWaivers(TestCases& cases) {
-  const auto visit_covered = [&](const auto& visit) {
+  using Key = std::tuple<std::string_view, std::string_view, std::string_view>;
+  const auto key_of = [](const Waiver& waiver) { return Key(waiver.test, waiver.error, waiver.reason); };
+  std::set<Key> needed;
+  // A section's tests are together, so its waivers are looked up once for all of them.
+  const auto for_each_test = [&](bool is_green, const auto& visit) {
+    const std::vector<Waiver>* of_section = nullptr;
+    std::vector<const Waiver*> not_needed;
     for (TestCase& test : cases) {
-      if (!test.waivers) continue;
-      for (const Waiver& waiver : *test.waivers) {
-        if (waiver.Covers(test.name)) visit(test, waiver, std::tuple(waiver.test, waiver.error, waiver.reason));
+      if (!test.waivers || (test.is_green() && !test.is_pending) != is_green) continue;
+      if (std::exchange(of_section, test.waivers.get()) != test.waivers.get()) {
+        not_needed.clear();
+        for (const Waiver& waiver : *test.waivers) {
+          if (!needed.contains(key_of(waiver))) not_needed.push_back(&waiver);
+        }
       }
+      visit(test, not_needed);
     }
   };
-  std::set<std::tuple<std::string, std::string, std::string>> needed;
-  visit_covered([&](const TestCase& test, const Waiver& waiver, const auto& key) {
-    if (test.error || test.is_pending || (test.waived && FindWaiver({&waiver, 1}, test.name, test.reason()))) {
-      needed.insert(key);
-    }
+  for_each_test(/*is_green=*/false, [&](const TestCase& test, std::vector<const Waiver*>& not_needed) {
+    const std::string reason = test.reason();
+    std::erase_if(not_needed, [&](const Waiver* waiver) {
+      const bool is_needed = test.error || test.is_pending ? waiver->Covers(test.name)
+                                                           : test.waived && FindWaiver({waiver, 1}, test.name, reason);
+      if (is_needed) needed.insert(key_of(*waiver));
+      return is_needed;
+    });
   });
-  visit_covered([&](TestCase& test, const Waiver& waiver, const auto& key) {
-    if (test.is_green() && !needed.contains(key)) test.unneeded_waiver = waiver.reason;
+  for_each_test(/*is_green=*/true, [&](TestCase& test, const std::vector<const Waiver*>& not_needed) {
+    const auto covers = [&](const Waiver* waiver) { return waiver->Covers(test.name); };
+    const auto last = std::find_if(not_needed.rbegin(), not_needed.rend(), covers);
+    if (last != not_needed.rend()) test.unneeded_waiver = (*last)->reason;
   });
 }
 
