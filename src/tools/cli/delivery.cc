@@ -38,7 +38,7 @@ Result<> WriteJunitFile(const fs::path& path, JunitReport& report, const FillFil
 
 // They are read only if they will be shown.
 Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const Destinations& destinations,
-                           BlobSource& blobs, bool is_alone) {
+                           BlobSource& blobs, bool is_alone, const LastRuns* listed = nullptr) {
   if (!manifest.spec.job.tests && destinations.junit_file.empty()) return RunTests();
   const RunRecord& record = manifest.record;
   const bool is_only_counted = record.status == RunStatus::kOk && record.failed_step_count == 0 &&
@@ -48,7 +48,8 @@ Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const 
   }
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, blobs))};
   destinations.baseline.Apply(run.run, is_alone);
-  std::ignore = MarkNewFailures(service, {&run, 1});  // A result must not depend on other runs being at hand.
+  // A result must not depend on other runs being at hand.
+  std::ignore = MarkNewFailures(service, {&run, 1}, listed);
   return run;
 }
 
@@ -160,6 +161,7 @@ struct NightDelivery {
   const std::string& cluster;
   const Destinations& destinations;
   Console& console;
+  const Result<LastRuns> last_runs;
   Json results = Json::array();
   std::size_t file_count = 0;
   std::size_t ok_count = 0;
@@ -184,7 +186,8 @@ struct NightDelivery {
     const Manifest manifest = TRY(service.Wait(id, {.on_progress = WatchOn(console).on_progress}));
     const RunRecord& record = manifest.record;
     const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
-    const RunTests run = TRY(ReadTests(service, manifest, destinations, *blobs, /*is_alone=*/false));
+    const RunTests run =
+        TRY(ReadTests(service, manifest, destinations, *blobs, /*is_alone=*/false, last_runs ? &*last_runs : nullptr));
     console.Say(fmt::format("{}{}'s {}:", results.empty() ? "" : "\n", OneLine(manifest.spec.user),
                             OneLine(manifest.spec.name)));
     TRY(SayWhatHappened(manifest, run, cluster, *blobs, console));
@@ -280,7 +283,7 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
 
 Result<ExitCode> DeliverNight(RunService& service, const std::string& cluster, std::span<const RunSummary> runs,
                               const Destinations& destinations, Console& console) {
-  NightDelivery night{service, cluster, destinations, console};
+  NightDelivery night{service, cluster, destinations, console, LastRuns::Before(service, runs)};
   for (const RunSummary& run : runs) TRY(night.Add(run.id));
   if (!destinations.junit_file.empty()) {
     TRY(WriteJunitFile(destinations.junit_file, night.junit, std::bind_front(&NightDelivery::WriteSuites, &night)));

@@ -24,8 +24,9 @@ Result<std::vector<FileRef>> FilesThatMayBeCoverage(const Manifest& manifest, Bl
   return files;
 }
 
+// `listed` has the last run before each of `passed_over`, of which `run` is one.
 Result<std::optional<RunSummary>> UsualBaselineOf(RunService& service, const RunSummary& run,
-                                                  const std::set<RunId>& passed_over) {
+                                                  const std::set<RunId>& passed_over, const LastRuns& listed) {
   constexpr unsigned kMostAborted = 4;
   if (run.baseline) {
     if (*run.baseline == RunId{}) return std::nullopt;
@@ -35,8 +36,8 @@ Result<std::optional<RunSummary>> UsualBaselineOf(RunService& service, const Run
   }
   LastRuns::Time before = run.submit_time;
   for (unsigned aborted = 0; aborted < kMostAborted;) {
-    const LastRuns found = TRY(LastRuns::List(service, {{run.job_key(), before}}));
-    const RunSummary* last = found.Find(run.job_key(), before);
+    const LastRuns earlier = aborted == 0 ? LastRuns() : TRY(LastRuns::List(service, {{run.job_key(), before}}));
+    const RunSummary* last = (aborted == 0 ? listed : earlier).Find(run.job_key(), before);
     if (last == nullptr) break;
     before = last->submit_time;
     if (passed_over.contains(last->id)) continue;
@@ -82,9 +83,10 @@ Result<CoverageOfRuns> CoverageOfRuns::Read(RunService& service, std::span<const
 Result<std::vector<RunSummary>> UsualBaselinesOf(RunService& service, std::span<const RunSummary> runs) {
   std::set<RunId> own, found;
   for (const RunSummary& run : runs) own.insert(run.id);
+  const LastRuns listed = TRY(LastRuns::Before(service, runs));
   std::vector<RunSummary> baselines;
   for (const RunSummary& run : runs) {
-    const std::optional<RunSummary> baseline = TRY(UsualBaselineOf(service, run, own));
+    const std::optional<RunSummary> baseline = TRY(UsualBaselineOf(service, run, own, listed));
     if (baseline && found.insert(baseline->id).second) baselines.push_back(*baseline);
   }
   return baselines;

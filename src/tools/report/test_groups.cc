@@ -131,12 +131,20 @@ Result<LastRuns> LastRuns::List(RunService& service, std::vector<std::pair<JobKe
   return found;
 }
 
+Result<LastRuns> LastRuns::Before(RunService& service, std::span<const RunSummary> runs) {
+  if (runs.empty()) return LastRuns();
+  std::vector<std::pair<JobKey, Time>> before;
+  before.reserve(runs.size());
+  for (const RunSummary& run : runs) before.emplace_back(run.job_key(), run.submit_time);
+  return List(service, std::move(before));
+}
+
 const RunSummary* LastRuns::Find(JobKey job, Time before) const {
   const auto last = runs_.upper_bound(std::pair(job, before));
   return last != runs_.end() && last->first.first == job ? &last->second : nullptr;
 }
 
-Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
+Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed) {
   std::list<Comparison> open(runs.begin(), runs.end());
   std::vector<RunId> baselines;
   for (const Comparison& one : open) {
@@ -150,7 +158,9 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
     std::vector<std::pair<JobKey, LastRuns::Time>> wanted;
     wanted.reserve(open.size());
     for (const Comparison& one : open) wanted.emplace_back(one.job(), one.back_to());
-    const LastRuns last_runs = TRY(LastRuns::List(service, std::move(wanted)));
+    const bool is_listed = back == 0 && listed != nullptr;
+    const LastRuns listed_now = is_listed ? LastRuns() : TRY(LastRuns::List(service, std::move(wanted)));
+    const LastRuns& last_runs = is_listed ? *listed : listed_now;
     std::vector<RunSummary> to_read;
     for (const Comparison& one : open) {
       const RunSummary* last = last_runs.Find(one.job(), one.back_to());

@@ -25,6 +25,8 @@ class LastRuns {
   using Time = std::chrono::milliseconds;
 
   static Result<LastRuns> List(RunService& service, std::vector<std::pair<JobKey, Time>> before);
+  // Each listing may read every run that is kept, so a night asks once for all of its own.
+  static Result<LastRuns> Before(RunService& service, std::span<const RunSummary> runs);
   // For one of those pairs. Null if there is none.
   const RunSummary* Find(JobKey job, Time before) const;
 
@@ -34,7 +36,8 @@ class LastRuns {
 
 // Sets each failure's `novelty`, by its run's baseline, or else by the last earlier run of its job that did not leave
 // its section unfinished, or end before forking it. If there is none, or on an error, it stays unknown.
-Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs);
+// `listed` may be LastRuns::Before of these runs, and of any others.
+Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed = nullptr);
 
 struct TestGroup {
   struct Member {
