@@ -9,15 +9,19 @@ namespace {
 using Places = std::vector<std::size_t>;
 using Chosen = FewestSets::Chosen;
 
-std::uint64_t CountCommon(const PointSet& one, const PointSet& other) { return (one & other).count(); }
-
-bool IsBetter(const Chosen& one, const Chosen& other) {
-  return std::pair(one.added_points, other.set) > std::pair(other.added_points, one.set);
+std::uint64_t CountCommon(const PointSet& one, const PointSet& other) {
+  thread_local PointSet common;  // It keeps its memory.
+  common = one;
+  return (common &= other).count();
 }
+
+constexpr auto kIsBetter = [](const Chosen& one, const Chosen& other) {
+  return std::pair(one.added_points, other.set) > std::pair(other.added_points, one.set);
+};
 
 // A set's gain can only fall, so it is counted again only when it comes to the top.
 std::vector<Chosen> ChooseGreedily(std::span<const PointSet> sets, const Places& among, PointSet open) {
-  const auto is_worse = [](const Chosen& later, const Chosen& sooner) { return IsBetter(sooner, later); };
+  const auto is_worse = [](const Chosen& later, const Chosen& sooner) { return kIsBetter(sooner, later); };
   std::priority_queue<Chosen, std::vector<Chosen>, decltype(is_worse)> queue;
   for (const std::size_t set : among) queue.emplace(set, UINT64_MAX);
   std::vector<Chosen> chosen;
@@ -96,10 +100,15 @@ class Search {
     if (work > work_left_ || path_.size() == kDeepest) return false;
     work_left_ -= work;
     std::vector<Chosen> gains;
+    std::uint64_t most_gain = 0;
     for (const std::size_t set : among) {
-      if (const std::uint64_t gain = CountCommon(sets_[set], open); gain > 0) gains.emplace_back(set, gain);
+      const std::uint64_t gain = CountCommon(sets_[set], open);
+      if (gain > 0) gains.emplace_back(set, gain);
+      most_gain = std::max(most_gain, gain);
     }
-    std::ranges::sort(gains, IsBetter);
+    // Most branches end here, and so need no sorting.
+    if (most_gain == 0 || path_.size() + (open.count() + most_gain - 1) / most_gain >= best_.size()) return true;
+    std::ranges::sort(gains, kIsBetter);
     const std::size_t least = path_.size() + LeastFor(open.count(), gains);
     while (!open[rarest_first_[next_rarest]]) ++next_rarest;
     Places untried;

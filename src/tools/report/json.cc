@@ -153,6 +153,9 @@ Json BlameJson(const Blame& blame) {
   return {{"step", blame.step}, {"task", blame.task.ToString()}, {"effect", ToString(blame.effect)}};
 }
 
-std::string AsValidUtf8(const std::string& text) { return Json::parse(Dump(text)); }
+std::string AsValidUtf8(const std::string& text) {
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) return text;
+  return Json::parse(Dump(text));
+}
 
 }  // namespace tine
