@@ -27,8 +27,8 @@ void WriteCoverage(long points, std::mt19937& random) {
   std::fputs("# SystemC::Coverage-3\n", file);
   for (long i = 0; i < points; ++i) {
     const bool is_hit = i % 10 != 0 && random() % (1 << i % 7) == 0;
-    std::fprintf(file, "C '\1f\2rtl/unit%ld.sv\1l\2%ld\1page\2v_toggle/unit%ld\1o\2bus[%ld]\1h\2tb.unit%ld' %d\n", i / 100,
-                 i % 100, i / 100, i % 32, i / 100, is_hit ? 1 : 0);
+    std::fprintf(file, "C '\1f\2rtl/unit%ld.sv\1l\2%ld\1page\2v_toggle/unit%ld\1o\2bus[%ld]\1h\2tb.unit%ld' %d\n",
+                 i / 100, i % 100, i / 100, i % 32, i / 100, is_hit ? 1 : 0);
   }
   std::fclose(file);
 }

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness.build import compile_program
 from harness.images import read_image, shell_image
-from harness.listed import write_list
+from harness.listed import Keys, write_list
 from stopwatch import Stopwatch
 
 
@@ -30,8 +30,10 @@ def measure(watch: Stopwatch, size: Size, folder: Path) -> None:
     fail_last = f"cat rtl/unit0/0.sv made0.txt > /dev/null; [ {{name}} != t{size.tests - 1} ]"
     tests: dict[str, list[str]] = {f"t{number}": [] for number in range(size.tests)}
     bench = compile_program(Path(__file__).with_name("bench.cc"))
-    for kind, keys, program in (("commands", {"command": f"{write}; {fail_last}"}, []),
-                                ("steps", {"before": write, "after": fail_last, "args": ["{seed}", "2000", "0", "0"]}, [bench])):
+    kinds: dict[str, Keys] = {"commands": {"command": f"{write}; {fail_last}"},
+                              "steps": {"before": write, "after": fail_last, "args": ["{seed}", "2000", "0", "0"]}}
+    for kind, keys in kinds.items():
+        program = [bench] if kind == "steps" else []
         listed = write_list(project, dict(tests), image=str(shell_image()), **keys)
         result, out = folder / f"{kind}.json", folder / kind
         text = watch.text(f"run --out ({kind})", "run", *watch.slots, "--result", result, "--out", out, "--tests", listed, *program, code=1)

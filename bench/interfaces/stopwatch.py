@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import resource
+import select
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -64,8 +65,9 @@ class Stopwatch:
     def _call(self, label: str, words: tuple[object, ...], code: int) -> Any:
         with self.timing(label):
             running = self.tine.start(*words)
-            os.waitid(os.P_PID, running.pid, os.WEXITED | os.WNOWAIT)  # The harness polls, which would round the time up.
-            done = running.wait()
+            with open(os.pidfd_open(running.pid)) as end:  # The harness polls, which would round the time up.
+                select.select([end], [], [], PATIENCE_S)
+            done = running.wait(timeout_s=1)
         assert done.code == code, done
         return done
 

@@ -30,7 +30,8 @@ def python(*arguments):
     return subprocess.run([sys.executable, *arguments], cwd=REPO, env=env, capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("script", ["night/whole_night.py", "night/night.py", "farm/farm_night.py", "growth/night_growth.py"])
+@pytest.mark.parametrize("script", ["night/whole_night.py", "night/night.py", "farm/farm_night.py", "growth/night_growth.py",
+                                    "interfaces/interfaces.py"])
 def test_it_starts(script):
     done = python(f"bench/{script}", "--help")
     assert done.returncode == 0, done.stderr
