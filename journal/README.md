@@ -198,6 +198,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Where the night's cores go](where-the-cores-go.md)
 - [Growing to a thousand nodes](growth.md)
 - [A fair race with Dask and MPI](peers.md)
+- [Commands that grew faster than their input](interface-times.md)
 - [Bulk data: what each block of a storm costs](bulk-data.md)
 - [What a listed test's own code costs](faster-models.md)
 - [A long file in one pass](long-files.md)

@@ -17,7 +17,7 @@ Their output was the same byte for byte.
 ## Waivers
 
 Each thread kept 64 compiled expressions, and emptied them all when it had more. A failure is tried against its waivers in order, so with 65 waivers for `*` none was ever used twice. Every command that reads
-verdicts paid for that, and so did the node that judged the tests: ten times the waivers took 20 to 120 times as long.
+verdicts paid for that, and so did the node that judged the tests: ten times the waivers took up to 120 times as long.
 
 A larger cache for each thread would have been multiplied by a node's threads. So that cache is gone, and the process has one, of up to 2,048 expressions, or fewer on a node of under 2 GiB.
 With 500 waivers, `tine ls` took 2 MB more. A node of 128 MiB keeps 128, and is as slow as before with more than that.
@@ -39,7 +39,7 @@ though most branches then ended at once. The largest gain alone now decides that
 
 - **Fetching over existing files** takes three to four times as long as into an empty folder. Leaving out the early write-back, and seeding the drafts' names once, gained nothing: 1.2 s for 6,000 files either way.
   The time is the file system's, for a rename over each file and the inode that it frees. Writing in place would let a kill leave half a file.
-- **Thousands of small inputs on a cluster** cost about 1 ms each in every run, even when they are stored already. Two fifths of that is reading each back from each holder's disk, and a fifth is pinning it. Batching
+- **Thousands of small inputs on a cluster** cost about 1 ms each in every run, even when they are stored already. Two fifths of that is reading each back from each holder's disk, and a quarter is pinning it. Batching
   those would change the code that decides when a run is acknowledged, so it was not tried.
 - **`replay --task` of a late test in a short run** runs the tests before it. That looked like a fault, but a run of under 8 core-seconds keeps no trail, which bounds the cost.
 - **`ls`** takes about 4 ms for each failed run of 300 tests. Its profile is flat: a quarter each for the manifests, the verdicts and the signatures.
