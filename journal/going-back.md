@@ -62,6 +62,25 @@ A search also takes a checkpoint within 40 ms of its goal, and the first step ba
 
 gdb has no packet for "go there", and Ctrl-C does not reach a `monitor` command. So a move is disguised as one step back. As a `reverse-continue` it made gdb print that there was no more history, which no setting that we tried could silence.
 
+## Measurements
+
+[gdb.md](../docs/gdb.md#how-long-it-takes) has a run of 0.7.0, at 9da19a46. The one below was recorded at 937f8383, for 0.5.0. Most times were shorter then.
+Each is one run under a heavy and changing load, so the two do not show whether the code became slower.
+
+`make bench-going-back ARGS="--nodes 3"`: a synthetic test fails after ten minutes, and caches are cold. These are single runs, on 32 cores with a load of about 100. Each time is until gdb's prompt.
+
+| The test keeps changing | 256 KiB | 2 MiB | 100 MiB | Target |
+|---|---|---|---|---|
+| gdb at the failure | 0.2 s | 0.2 s | 0.7 s | 5 s: met |
+| At three earlier times | 7.9, 3.6, 11.3 s | 9.4, 6.9, 2.8 s | 29.2, 54.2, 50.2 s | 30 s: **missed** for the largest |
+| Then a little before each | 0.5, 0.9, 1.0 s | 1.2, 1.0, 1.0 s | 4.6, 5.1, 3.9 s | 5 s: **missed** for the largest |
+| The first step back from the failure, asked for at once | 0.9 s | 1.3 s | 8.7 s | 1 s: **missed** for the larger two |
+| The slowest of eight later `reverse-next` and `reverse-step` | 0.12 s | 0.34 s | 3.4 s | 1 s: **missed** for the largest |
+| A reverse watchpoint, to 5 s earlier | 4.7 s | 7.1 s | 10.3 s | |
+| Kept, with a tiny second test's and both logs | 3.3 MB | 11 MB | 109 MB | |
+
+Checkpoints took 0.23% of the six tests' processor time, without packing them.
+
 ## Wrong guesses
 
 - **That a long tick is rare.** A skip that began in one ended with it. The benchmark's test has 30,000 of them a second, and one `reverse-next` in it had not ended after seven minutes. Such a skip now goes on towards the goal.
