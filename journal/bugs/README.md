@@ -414,6 +414,7 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [B922](B922-remedies-that-could-not-help.md) | Three remedies could not help | fixed |
 | [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |
 | [B2300](B2300-an-install-ships-what-the-examples-left.md) | An install shipped what the examples had left | fixed |
+| [B2401](B2401-a-run-with-nodes-has-another-user.md) | A run of `tine run --nodes` was kept under another user | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

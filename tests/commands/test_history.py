@@ -92,6 +92,15 @@ def test_the_text_says_since_when_a_test_has_failed(tine, compile_program, tmp_p
     assert re.search(r"n2 .* passed +1 +1 +0 +100% .* \d+ +commit=c2", tine.check("history", "core", "bursts-2"))
 
 
+@pytest.mark.cluster
+def test_a_run_on_its_own_nodes_is_of_the_same_job_as_one_without(tine, compile_program, tmp_path):
+    program, plan = compile_program(SUBJECT), {"add": "sum"}
+    assert run_night(tine, program, tmp_path, plan, "--night", "n0").code == 1
+    again = run_night(tine, program, tmp_path, plan, "--night", "n1", "--nodes", 1, "--fail-on", "new")
+    assert again.code == 0, again
+    assert "add has failed since n0" in tine.check("history", "core")
+
+
 def test_what_is_unknown_is_named(tine, compile_program, tmp_path):
     program = compile_program(SUBJECT)
     run = run_night(tine, program, tmp_path, {"add": None}).result["run"]

@@ -79,8 +79,10 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
   const std::unique_ptr<PrivateCluster> cluster =
       TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
   TRY(job.Store(home, /*attended=*/true));
-  return cluster->Keep(
-      TRY(Attend(job, cluster->service(), interruption, console, /*destinations=*/nullptr, cluster.get())));
+  Manifest manifest =
+      TRY(Attend(job, cluster->service(), interruption, console, /*destinations=*/nullptr, cluster.get()));
+  manifest.spec.user = job.spec().user;  // That cluster knew only its administrator.
+  return cluster->Keep(std::move(manifest));
 }
 
 Result<ExitCode> Run(const Flags& flags) {
