@@ -57,6 +57,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Public designs, from lists](public-designs.md)
 - [A trial of lists](trial-of-lists.md)
 - [How a direct start changes its user's folder](direct-delivery.md)
+- [Two trials of commands](trial-of-commands.md)
 - [A trial of debugging](trial-of-debugging.md)
 - [A trial of speed](trial-of-speed.md)
 - [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)

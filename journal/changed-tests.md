@@ -972,6 +972,10 @@ A second reader found the first two changes as strict as before. **The third was
 The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB.
 The same reader found the changes to the page's offered commands, to `terminal.py` and to the refusals of `debug` right, and no weaker.
 
+## `--system` has more of `/etc`
+
+`test_system_has_usr_without_local_and_little_of_etc` allows `java*`, `os-release` and `services` too, since Java does not start without its settings. It now asks for exactly the allowed names that the host has, where it took any subset.
+
 ## The runtime calls a model's chunks
 
 None is a fault test. See [skipping.md](skipping.md).

@@ -206,6 +206,9 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [W946](W946-a-copied-time-is-1970.md) | A file to which a bench copies another's time looks oldest to `after` | fixed |
 | [W960](W960-renamed-files-look-new-to-after.md) | `after` finds some files newer than they are | fixed |
 | [W962](W962-a-night-is-its-own-baseline.md) | A gate could pass by comparing a night with itself | fixed |
+| [W2200](W2200-rewritten-file-looks-unchanged.md) | A file that a command writes again looks unchanged | fixed |
+| [W2201](W2201-cocotb-without-a-summary-passes.md) | Cocotb passes when it prints no summary, and GHDL when it is stopped in a loop | fixed |
+| [W2202](W2202-linger-does-not-reset.md) | A command's aborted connection looks as if it had ended well | fixed |
 | [W2400](W2400-a-binary-receipt-breaks-scripts.md) | A script that read every file of an `--out` folder as text stopped at the receipt | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |

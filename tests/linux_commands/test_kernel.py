@@ -163,3 +163,8 @@ def test_the_dates_of_files_spend_neither_a_sleep_nor_a_limit(tine, folder):
     script = f"date >f; timeout 0.9 sh -c '{writers}' && timeout 30 sh -c '{writers}' && date +%s%N && sleep 2 && date +%s%N"
     start, end = map(int, text_of(tine, folder, script).split())
     assert 2e9 < end - start < 2.1e9
+
+
+def test_a_module_that_perl_lacks_is_named_and_those_that_it_has_are_not(tine, folder):
+    ran = run_list(tine, folder, {"t": {"command": "perl -MPOSIX -MNotThere -e 1"}})
+    assert ran.code == 1 and "could not find NotThere.pm in" in ran.stderr and ".pmc" not in ran.stderr, ran
