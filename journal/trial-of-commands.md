@@ -47,7 +47,7 @@ Another tester ran more projects, unchanged but where a row says so, and compare
 | Tcl 8.6.13 | 18 files of its tests, for channels, processes, files and timers | All exit with 0 | The same, with the same text |
 | GNU make 4.3 | Its tests, in six groups | 3 pass, 3 fail | Three scripts differ. One crashes only natively. The others seem to need a load above 0, and `/usr/include`, which that image lacked |
 
-Thirty mixes had Python's multiprocessing and asyncio, expect, Perl's threads, a VPI module with a thread, Java, Node, CMake, Yosys, GNU parallel, rsync, three more shells, and nine ways to fail. Two failed by name, for System V's shared memory and
+Twenty-eight mixes had Python's multiprocessing and asyncio, expect, Perl's threads, a VPI module with a thread, Java, Node, CMake, Yosys, GNU parallel, rsync, three more shells, and nine ways to fail. Two failed by name, for System V's shared memory and
 for `chrt`. Sixteen were run again in the translator alone and from checkpoints at random times, each with one digest.
 
 libuv's tests and 127 of stress-ng's stressors ran only on Tine. Nearly all that failed had been refused something, such as inotify, netlink, multicast, urgent data or seals. Two were silent differences: W2202, and a private mapping
