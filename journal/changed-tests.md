@@ -989,6 +989,21 @@ With [running tests that can be read](live-tests.md):
 | `test_an_ended_tests_text_can_be_read_while_others_run` expects the running test's text, in place of the refusal "has not ended" | That is the new behaviour. The refusal of a test that does not exist is as it was |
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `debug` for a failed test while its run goes on, and `debug`, `cancel` and `logs --follow` for a running one, where it expected nothing | Those now work. Each is still pasted and must succeed; the running test's are tried on a second run, since the cancel ends it |
 
+## The manual in plain sentences
+
+No test changed. A second reader compared the contract, the README, `operations.md` and the changelog with their text at 9da19a466, sentence by sentence.
+No promise was weakened, and no upgrade step was lost: those from 0.1.0 moved to the changelog. Each known issue's former text is on its page, word for word. Five passages said less than before, and were mended:
+
+| Where | What had been lost |
+|---|---|
+| Rule 6 of the contract | The exception for containers that swap their elements read like an example of the error |
+| The README's limits | That the runs which bugs had lost were *acknowledged* |
+| H19's line | That the node which `remove --force` gives up may have a run's last copy |
+| H108's line | That it also holds with a site's etcd, and that `recover` aborts the running jobs |
+| H191's line | That `etcd/` may be removed only while the other members have a quorum |
+
+The one-line known issues leave out the lesser halves of H127, H187, H189, K47, K67, A52 and A56. The README says that each page has the details.
+
 ## What a replay of one task may leave out
 
 | Change | Why it is as strict |

@@ -19,7 +19,8 @@ The last row suggests that `coherence_check` is slow with 1 GiB because its hash
 
 **Fix:** none; it needs speed work. It stays open because `coherence_check` has still not been seen to end with 1 GiB.
 
-**Test:** none, since only a timed test could show it.
+**Test:** `tests/progress/test_rounds_that_share_data.py` is expected to fail. It counts bytes, and shows the cause of the waits: 20 rounds of little work on 16 MiB move about 200 MB between three nodes,
+though one node could have run them with none. No test shows the job whose tables do not fit, since only its time would tell.
 
 **Cost:** none.
 

@@ -20,4 +20,6 @@
 
 **Found by a tester of the fix:** The copy entered a static that was being made, and its early return left a static's guard or a mutex held. It now gives no time at such a static, and lets go of both. See `tests/semantics/test_idioms_of_benches.py`.
 
+**What is left:** the case `elsewhere` of `test_a_harness_that_evaluates_in_its_constructor_has_its_max_time`, in that file, is expected to fail.
+
 **Cost:** A comparison for each load in that copy; not measured.

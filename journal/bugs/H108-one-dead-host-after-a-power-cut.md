@@ -22,6 +22,6 @@
 
 **Breaks:** P65, P70.
 
-**Known issue:** With fewer than twelve nodes, a host that stays down after a power cut can stop the cluster; start it, or run `cluster recover`.
+**Known issue:** With fewer than twelve nodes or a site's etcd, a host that stays down after a power cut can stop the cluster; start it, or run `cluster recover`, which aborts the running jobs.
 
 **In full:** In a cluster of fewer than twelve nodes, one host that stays down after a power cut stops the cluster if it is a member of etcd, and stops each job with an input log on it. With a site's etcd, or fewer than five members, any node that is down can stop the cluster, and a restart of that etcd is enough. `recover`, or removing the node, goes on, but aborts those jobs.

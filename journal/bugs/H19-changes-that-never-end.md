@@ -19,6 +19,6 @@ It was tried: NJ1 is what came of it. `test_replace_after_recover_spares_the_las
 
 **Breaks:** P72.
 
-**Known issue:** After `cluster recover`, `replace` refuses a node that has stayed down; start it, or use `remove --force` and then `add`.
+**Known issue:** After `cluster recover`, `replace` refuses a node that has stayed down, since it may have a run's last copy; start it, or use `remove --force` and then `add`.
 
 **In full:** After `tine cluster recover`, `replace` of a node that has stayed down exits with 4, since that node may have the last copy of a run. Start it, or use `tine cluster remove --force` and then `add`.

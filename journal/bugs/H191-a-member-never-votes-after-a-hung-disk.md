@@ -14,12 +14,13 @@ The hangs lasted from 5 s to over 125 s, and in three the two were emptied again
 **Fix:** a node restarts an etcd that has run for 20 s with no vote while the others have a quorum. The wait doubles each time. The log is kept.
 This page is open because nothing shows that a restart would have cured the member of seed 9401.
 
-**Test:** `tests/progress/test_member_left_behind.py`, which stops etcd with a signal. No test shows the first case.
+**Test:** none is expected to fail, because the bug cannot be shown any more: it was seen once, and the six tries above did not repeat it. That is no evidence that it is gone.
+`tests/progress/test_member_left_behind.py` stops etcd with a signal, and shows that its node restarts it.
 
 **Cost:** a member that needs over 20 s to catch up, or whose peer port is cut off, is restarted needlessly.
 
 **Breaks:** P69.
 
-**Known issue:** A member of etcd once did not vote after its disk had hung; if so, stop its node, remove `etcd/` from its data folder and start it.
+**Known issue:** A member of etcd once did not vote after its disk had hung; if the others have a quorum, stop its node, remove `etcd/` from its data folder and start it.
 
 **In full:** Once, a member of etcd did not vote again after its disk had hung. Its node now restarts such a member. If it still does not vote while the others have a quorum, stop the node, remove `etcd/` from its data folder and start it.

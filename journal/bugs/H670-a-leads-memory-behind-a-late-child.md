@@ -13,7 +13,7 @@ the lineage 11, unjoined results 6, results unpacked for a join 5, and recipes a
 **Fix:** A result that waits for its join was counted as 512 bytes beside its own, and takes about 1,280; it is now counted so. Results are unpacked a 256th of `--memory` at a time. Those took 1 to 2 MiB off the peak.
 A smaller `Step`, with its rare fields behind a pointer, would take about 10.
 
-**Test:** that one, in `tests/bounds/test_memory_bounds.py`. Its limit and workload are unchanged, and it is expected to fail.
+**Test:** `tests/bounds/test_memory_bounds.py::test_small_results_do_not_pile_up_behind_a_late_child`. Its limit and workload are unchanged, and it is expected to fail.
 
 **Breaks:** P73.
 
