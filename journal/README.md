@@ -57,6 +57,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Public designs, from lists](public-designs.md)
 - [A trial of lists](trial-of-lists.md)
 - [How a direct start changes its user's folder](direct-delivery.md)
+- [Two trials of commands](trial-of-commands.md)
 - [A trial of debugging](trial-of-debugging.md)
 - [A trial of speed](trial-of-speed.md)
 - [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)
@@ -198,6 +199,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Where the night's cores go](where-the-cores-go.md)
 - [Growing to a thousand nodes](growth.md)
 - [A fair race with Dask and MPI](peers.md)
+- [Commands that grew faster than their input](interface-times.md)
 - [Bulk data: what each block of a storm costs](bulk-data.md)
 - [What a listed test's own code costs](faster-models.md)
 - [A long file in one pass](long-files.md)
