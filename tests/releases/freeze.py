@@ -89,11 +89,24 @@ class Recorder:
         self._add_list("verdicts", subject, verdicts, files={"data": "data"})
         self._add_list("branched", compile_program(CLIENT), {"a": [], "b": []}, args=solving, branch_at="call")
 
-    def _add_list(self, name: str, program: Path, tests: Json, **top: object) -> None:
+    def add_commands(self) -> None:
+        """Commands that pass and fail, and steps around a bench."""
+        command, image = self._tine.folder / "command", self._tine.folder / "tools.img"
+        subprocess.run(["clang++-19", "-std=c++20", "-O1", "-static", FOLDER / "command.cc", "-o", command], check=True)
+        self._tine.check("image", "-o", image, command)
+        commands = {
+            "passes": {"command": [str(command), "sim.log", "0", "{seed}"], "seeds": 2},
+            "fails": {"command": [str(command), "sim.log", "1"]},
+        }
+        self._add_list("commands", None, commands, image=image.name)
+        steps = {"before": [str(command), "stimulus", "0"], "after": [str(command), "report", "0"]}
+        self._add_list("steps", compile_program(SUBJECT), {"a": ["append=stimulus,read"], "b": ["crash"]}, image=image.name, **steps)
+
+    def _add_list(self, name: str, program: Path | None, tests: Json, **top: object) -> None:
         listed = write_list(self._tine.folder, tests, **top)
-        outcome = self._tine.run("--no-backtrace", "--name", name, "--night", "frozen", "--tests", listed, program)
+        outcome = self._tine.run("--no-backtrace", "--name", name, "--night", "frozen", "--tests", listed, *filter(None, [program]))
         assert outcome.result["steps"] >= len(tests), outcome
-        self._places[outcome.result["run"]] = globals_of(program)
+        self._places[outcome.result["run"]] = globals_of(program) if program else ""
 
     def add_models(self, seeds: range) -> None:
         interpreter = compile_program(INTERPRETER)
@@ -125,6 +138,7 @@ def freeze_home(scratch: Path, data: Path) -> Json:
         recorder = Recorder(tine)
         exported = recorder.add_samples()
         recorder.add_lists()
+        recorder.add_commands()
         recorder.add_models(range(6))
         recorder.add_contract_programs()
         tine.check("export", exported, data / "export")
@@ -139,6 +153,7 @@ def freeze_cluster(scratch: Path, data: Path) -> Json:
         recorder = Recorder(cluster)
         recorder.add_samples()
         recorder.add_lists()
+        recorder.add_commands()
         recorder.add_models(range(6, 8))
         binned, purged = recorder.sample("binned"), recorder.sample("purged")
         runs = recorder.expect()

@@ -29,7 +29,7 @@ def listing(tine: Tine) -> list[Json]:
 
 
 def observe(tine: Tine, run: str, place: str) -> Json:
-    """Fetches, replays, peeks at `place` in, and debugs a run. Every release must see the same."""
+    """Fetches, replays, peeks at any `place` in, and debugs a run. Every release must see the same."""
     fetched = tine.wait(run, "--no-backtrace")
     steps = tine.steps(run)
     task = steps[-1]["task"] if steps else "0"
@@ -46,6 +46,7 @@ def observe(tine: Tine, run: str, place: str) -> Json:
         left_out = re.findall(r"^tine: not compared: (\w+)", alone.stderr, re.MULTILINE)
         lacks_text = left_out == ["text"] and fetched.result["status"] == "conflict"
         assert alone.code == (2 if lacks_text else 0) and re.search(r"steps? match(es)? the record", alone.stderr), alone
+    if steps and place:
         seen["peeks"] = [digest(tine.check("peek", run, "--step", step, place, "--raw")) for step in (1, len(steps))]
     shown = gdb(tine, run, task, "print/x $pc", "print/x $sp", "print/x *(unsigned long*)$sp@4", "continue")
     seen["gdb"] = re.findall(r"^\$\d = (.*)", shown, re.MULTILINE)
