@@ -19,10 +19,13 @@ The last row suggests that `coherence_check` is slow with 1 GiB because its hash
 
 **Fix:** none; it needs speed work. It stays open because `coherence_check` has still not been seen to end with 1 GiB.
 
-**Test:** none, since only a timed test could show it.
+**Test:** `tests/progress/test_rounds_that_share_data.py` is expected to fail. It counts bytes, and shows the cause of the waits: 20 rounds of little work on 16 MiB move about 200 MB between three nodes,
+though one node could have run them with none. No test shows the job whose tables do not fit, since only its time would tell.
 
 **Cost:** none.
 
 **Breaks:** P75.
 
-**Known issue:** A job whose tasks read each other's data in every round can be slower on several nodes than on one. If its data is also read at random and does not fit in `--memory`, it may take very long.
+**Known issue:** A job whose tasks read each other's data in every round can be slower on a cluster; run it on one node with enough `--memory`.
+
+**In full:** A job whose tasks read each other's data in every round can be slower on several nodes than on one. If its data is also read at random and does not fit in `--memory`, it may take very long.
