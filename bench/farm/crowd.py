@@ -13,6 +13,7 @@ import itertools
 import json
 import random
 import resource
+import socket
 import subprocess
 import sys
 import tempfile
@@ -92,8 +93,8 @@ class Crowd:
         return done.stdout
 
     def _job(self, variant: int, tests: int, nap_s: float) -> list[object]:
-        arguments = {f"test{k}": [str(variant * tests + k), str(NAPS_PER_TEST), f"{nap_s:g}"] for k in range(tests)}
-        listed = write_list(self._cluster.new_folder(), arguments)
+        naps = [str(NAPS_PER_TEST), f"{nap_s:g}"]
+        listed = write_list(self._cluster.new_folder(), {f"test{k}": [str(variant * tests + k), *naps] for k in range(tests)})
         return ["--seed", variant + 1, "--tests", listed, self._program]
 
     def submit(self, count: int, tests: int, test_s: float, at_once: int) -> None:
@@ -173,6 +174,7 @@ def main() -> None:
     parser.add_argument("--people", type=int, default=200, help="who each poll every ten seconds")
     parser.add_argument("--record", type=Path, required=True, help="gets a line of JSON for each request")
     options = parser.parse_args()
+    socket.setdefaulttimeout(PATIENCE_S)  # A host that loses its power closes no connection.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with tempfile.TemporaryDirectory(prefix="tine-crowd-") as folder, ClusterClient(folder, options.cluster) as cluster:
         cluster.check("cluster", "tools", "--set", "sleep")
