@@ -92,7 +92,22 @@ FAILING |= {
                                "acc_bench.sums failed"),
     "cocotb with no module": ({"acc_bench.py": "import not_in_the_image", "run.py": RUNNER}, "python3 run.py",
                               "Passing event to upper layer failed"),
+    "cocotb with no Python": ({"run.py": RUNNER}, "LIBPYTHON_LOC=/missing.so python3 run.py", "Unable to open lib /missing.so"),
+    "cocotb with no design": ({"run.py": RUNNER.replace('test(hdl_toplevel="acc"', 'test(hdl_toplevel="other"')}, "python3 run.py",
+                              "No root handle found"),
+    "cocotb with a bad setting": ({"run.py": RUNNER}, "COCOTB_RANDOM_SEED=x python3 run.py", "Simulator shut down prematurely"),
+    "cocotb with a bad test": ({"acc_bench.py": "import cocotb\n@cocotb.test()\nasync def sums(): pass", "run.py": RUNNER},
+                               "COCOTB_LOG_LEVEL=WARNING python3 run.py", "Failed to initialize acc_bench.sums"),
+    "ghdl with an assumption": ({"tb.vhd": "entity tb is end; architecture a of tb is signal c, x : bit; begin c <= '1' after 1 ns; "
+                                           "default clock is c = '1'; assume always x = '1'; end;"},
+                                "ghdl -a --std=08 tb.vhd && ghdl -r --std=08 tb # {seed}", "(psl assumption error)"),
 }
+# Icarus exits with 0 at each of these, before the bench has checked anything.
+FAILING |= {f"icarus with {what}": ({"tb.v": f'module tb; reg a, b; initial begin {statement}; #1 $fatal; end endmodule'},
+                                    "iverilog -g2012 tb.v && vvp a.out +s={seed}", words) for what, statement, words in [
+    ("no folder for its dump", '$dumpfile("waves/tb.vcd"); $dumpvars', "VCD Error: tb.v:1: Unable to open"),
+    ("a task that it lacks", "$monitor(a + b)", "SORRY: tb.v:1: currently only simple signals"),
+    ("a bad argument", "$swrite(3)", "ERROR:tb.v:1: $swrite's first argument")]}
 
 
 @pytest.mark.parametrize("simulator", [pytest.param(name, marks=[needs_cocotb] * ("cocotb" in name)) for name in FAILING])

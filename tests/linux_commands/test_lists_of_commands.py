@@ -189,10 +189,13 @@ def test_random_scripts_have_the_verdicts_text_and_files_of_linux(seed, tine, fo
 ERRORS = ["ERROR: tb.v:12: got 3", "count=3 ERROR: ../my rtl/tb.sv:7: ", "FATAL: tb.v:1:", "tb.vhd:12:5:@10ns:(assertion error): bad",
           "tb.vhd:3:1:@0ms:(report failure): x", "tb.vhd:3:1:@1500ps:(report error): x", "%Error: tb.sv:3: wrong",
           "    ** test_acc.adds   FAIL   100.00   0.01   9000.12  **", "** TESTS=12 PASS=2 FAIL=10 SKIP=0   1.0  0.1  9.0 **",
-          "** test_acc.adds  \x1b[31m FAIL \x1b[0m  100.00   0.01   9000.12  **"]
+          "** test_acc.adds  \x1b[31m FAIL \x1b[0m  100.00   0.01   9000.12  **",
+          "ERROR: /runs/01-09T03:00:00/rtl/tb.sv:7: bad", "FST Error: tb.v:2: Unable to open a/b.fst for output.",
+          "ERROR: $urandom_range requires one or two arguments.", "ERROR:tb.v:2: $sformatf requires at least one argument."]
 NO_ERRORS = ["WARNING: tb.v:12: odd", "ERROR: at 12:30:45: none", "tb.vhd:12:5:@10ns:(assertion warning): odd", "errors: 0",
              "tb.vhd:12:5:@10ns:(report note): (assertion error)", "** TESTS=3 PASS=3 FAIL=0 SKIP=0   1.0  0.1  9.0 **",
-             "** test_FAIL   PASS   100.00   0.01   9000.12  **"]
+             "** test_FAIL   PASS   100.00   0.01   9000.12  **", "ERROR: http://localhost.test:80: retrying", "ERROR:model.py:12: odd",
+             "VCD warning: tb.v:2: $dumpvars ignored", "SORRY: no waves", "0.00ns INFO  cocotb.tb  Simulator shut down prematurely"]
 
 
 def test_other_simulators_errors_fail_a_command_that_exits_with_0(tine, folder):
