@@ -976,6 +976,17 @@ The same reader found the changes to the page's offered commands, to `terminal.p
 
 `test_system_has_usr_without_local_and_little_of_etc` allows `java*`, `os-release` and `services` too, since Java does not start without its settings. It now asks for exactly the allowed names that the host has, where it took any subset.
 
+A second reader found it stricter: a name that is missing now fails it, and each added name is in the manual. The same reader found these no weaker than at 9da19a466:
+
+| Test | Change |
+|---|---|
+| `test_it_starts` in `test_night_benchmark.py` | It has one more script, and the same assertion |
+| `test_a_simulators_own_error_fails_each_seed_and_is_one_group` | It has more cases. The first three keep their files, images and assertions |
+| `observe` in `tests/releases/frozen.py` | It skips `peek` only for a run with no place, which is a list of commands. No older frozen run lacks one, and `expected.json` would show a lost `peek` |
+| The generator in `tests/skipping/random_chips.py` | Half of the seeds make other designs, with scratch arrays besides as many of the old parts. Every signal is still compared with the plain build |
+
+That reader's own cases, for [W2430](bugs/W2430-a-simulation-that-never-ran-passes.md), were only added to the lists of two tests.
+
 ## The runtime calls a model's chunks
 
 None is a fault test. See [skipping.md](skipping.md).

@@ -210,6 +210,9 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [W2201](W2201-cocotb-without-a-summary-passes.md) | Cocotb passes when it prints no summary, and GHDL when it is stopped in a loop | fixed |
 | [W2202](W2202-linger-does-not-reset.md) | A command's aborted connection looks as if it had ended well | fixed |
 | [W2400](W2400-a-binary-receipt-breaks-scripts.md) | A script that read every file of an `--out` folder as text stopped at the receipt | fixed |
+| [W2430](W2430-a-simulation-that-never-ran-passes.md) | A command passes although its simulator said that it could not simulate | fixed |
+| [W2431](W2431-a-script-that-times-itself.md) | A script of many short programs can overrun a limit that it checks itself | a limit |
+| [W2432](W2432-after-repeats-the-times-of-before.md) | `after` can run a module as `before` had written it | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |

@@ -83,6 +83,8 @@ inline constexpr std::uint64_t kCheckSweep = 8;     // Where `cpuid` can fault, 
 inline constexpr std::uint64_t kPassesFilesOn = 1 << 16;
 // The option for a replay under a debugger. See abi/command_debugging.h.
 inline constexpr std::uint64_t kIsDebugged = 1 << 17;
+// The option for the step after a bench, whose clock starts later than that of the step before.
+inline constexpr std::uint64_t kIsAfterBench = 1 << 18;
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {

@@ -25,6 +25,17 @@ def test_after_finds_the_files_in_the_order_of_their_ages(run_list):
     assert ran.code == 0 and ran.files["t/stdout.log"].decode().split() == order, ran
 
 
+def test_after_dates_no_file_with_a_time_that_before_has_used(run_list):
+    """Python's cache takes a module for unchanged if it has the size and the second that it had."""
+    show = "ls -l --time-style=+%s module"
+    tests = {f"t{count}": {"before": f"for i in {'x ' * count}; do ls -R / >x; done; ls >module; {show}"} for count in (1, 7, 100)}
+    ran = run_list(tests, after=f"ls >module; {show}")
+    assert ran.code == 0, ran
+    for name in tests:
+        first, second = (int(line.split()[-2]) for line in ran.files[f"{name}/stdout.log"].splitlines())
+        assert first < second, ran
+
+
 @pytest.mark.parametrize("evidence", [{"logs": ["sum"]}, {"expect": {"sum": "old"}}])
 def test_a_link_is_evidence_just_where_it_is_for_a_command(evidence, tine, run_list):
     scripts = {"old": "ln -s old sum", "chain": "ln -s old a; ln -s a sum", "new": "printf 7 >a; ln -s a sum",

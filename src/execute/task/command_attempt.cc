@@ -92,6 +92,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
                       .max_ticks = test_.setup().max_ticks,
                       .outputs = OutputGlobsOf(test_, command())};
   if (step_ != nullptr) spec.options = abi::command::kPassesFilesOn;
+  if (step_ != nullptr && step_->name == "after") spec.options |= abi::command::kIsAfterBench;
   spec.debugger = debugger();
   TRY(AddImages(spec));
   return spec;

@@ -28,9 +28,12 @@ using abi::command::kKernelAddress;
 
 constexpr Nanoseconds kEarliestStart = 1'600'000'000 * kSecond;
 constexpr Nanoseconds kTimeSinceBoot = 1000 * kSecond;
+// What `before` left may hold times of its own clock, as Python's cache does, and `after` must not meet those again.
+constexpr Nanoseconds kTimeUntilAfter = 12 * 3600 * kSecond;
 
 void StartClock() {
-  const Nanoseconds offset = Mix(Mix(0, launch().seed), 0) % (3600 * kSecond);
+  Nanoseconds offset = Mix(Mix(0, launch().seed), 0) % (3600 * kSecond);
+  if ((launch().options & abi::command::kIsAfterBench) != 0) offset += kTimeUntilAfter;
   test_clock.now = std::max(NewestTimeInImages(), kEarliestStart) + 2 * kSecond + offset;
   test_clock.boot = test_clock.now - kTimeSinceBoot - offset;
 }
