@@ -48,21 +48,38 @@ Result<> BringUpToDate(const Catalog& catalog, RunEntry& held) {
               NameNodes(unheard));
 }
 
-// A copy that does not name this node came with another node's disk. If its other holders' disks have been mixed up
-// too, what etcd says of its copies is not true, so it stays until the holders themselves say that they have the run.
-Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& entry) {
+bool IsCutOff(NodeId node, const ClusterView& view) { return view.live.contains(node) && view.silent.contains(node); }
+
+bool PinsAPartOf(const RunEntry& entry, std::span<const FileRef> pins) {
+  return std::ranges::any_of(entry.parts, [&](const Part& part) { return std::ranges::count(pins, part.file) > 0; });
+}
+
+// A copy that does not name this node may have come with another node's disk. If its other holders' disks have been
+// mixed up too, what etcd says of its copies is not true, so it stays until the holders themselves say that they have
+// the run. False if only those have not said so from which this node is cut off.
+Result<bool> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& entry) {
   const auto names_self = [&](const RunEntry& one) {
     return std::ranges::count(one.Keepers(), catalog.peers.self()) > 0;
   };
-  if (!entry.has_settled_results() || names_self(entry)) return {};
+  if (!entry.has_settled_results() || names_self(entry)) return true;
   const auto [held, pins] = TRY(catalog.holdings.Find(entry.id));
   // Or it is no copy of any part, but what the run's workers or lead put here while it was open.
-  const auto is_pinned = [&](const Part& part) { return std::ranges::count(pins, part.file) > 0; };
-  if (names_self(held) || std::ranges::none_of(held.parts, is_pinned)) return {};
-  const auto replies = Errand(catalog.peers).AskAll(entry.Holders(), RecallRun{entry.id});
-  if (std::ranges::all_of(replies, [](const Result<RunEntry>& reply) { return reply.has_value(); })) return {};
-  return Fail(ErrorKind::kUnavailable, "this vault was that of one of {}, which may lack the run; put the disk back",
-              NameNodes(held.Keepers()));
+  if (names_self(held) || !PinsAPartOf(held, pins)) return true;
+  const std::vector<NodeId> holders = entry.Holders();
+  const auto replies = Errand(catalog.peers).AskAll(holders, RecallRun{entry.id});
+  bool have_all_said = true;
+  for (std::size_t i = 0; i < holders.size(); ++i) {
+    if (replies[i]) continue;
+    have_all_said = false;
+    if (replies[i].error().kind != ErrorKind::kUnavailable) {
+      return Fail(ErrorKind::kUnavailable,
+                  "this vault was that of one of {}, which may lack the run; put the disk back",
+                  NameNodes(held.Keepers()));
+    }
+    if (!IsCutOff(holders[i], *catalog.peers.view()))
+      return Fail(ErrorKind::kUnavailable, "a spare copy stays until {} answers", ToString(holders[i]));
+  }
+  return have_all_said;
 }
 
 // As a steward's index has it: the copies of a holder that has restarted count if it says that it still has them.
@@ -82,6 +99,15 @@ RunEntry WithPresentCopies(const Catalog& catalog, RunEntry entry) {
   return entry;
 }
 
+// As if the holders that this node cannot ask had said that they have their copies.
+RunEntry WithCopiesBeyondACut(const ClusterView& view, RunEntry entry) {
+  for (const NodeId node : entry.Holders()) {
+    if (!IsCutOff(node, view)) continue;
+    for (Part& part : entry.parts) Credit({node, view.live.at(node)}, part.holders);
+  }
+  return entry;
+}
+
 // A disk from before a part moved has a copy that etcd does not name. The holders' disks may be as old, so it stays
 // until one of them is known to have its own, or repair finds the part lost.
 bool MayBeLastCopy(const Catalog& catalog, std::span<const FileRef> pins, const Part& part) {
@@ -93,9 +119,7 @@ bool MayBeLastCopy(const Catalog& catalog, std::span<const FileRef> pins, const 
 // As a place to look: for a part that is lost, or whose holders this node cannot ask. Then repair asks them, and says
 // in etcd what they have.
 bool IsWorthOffering(const Catalog& catalog, std::span<const FileRef> pins, const RunEntry& entry, const Part& part) {
-  const auto is_cut_off = [view = catalog.peers.view()](NodeId node) {
-    return view->live.contains(node) && view->silent.contains(node);
-  };
+  const auto is_cut_off = [view = catalog.peers.view()](NodeId node) { return IsCutOff(node, *view); };
   return MayBeLastCopy(catalog, pins, part) &&
          (entry.has_lost_part || std::ranges::any_of(part.holders, is_cut_off, &Member::node));
 }
@@ -270,9 +294,15 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
     if (log.run != run || !(abandoned || IsObsolete(log.generation, current))) continue;
     logs_.With([&](LogReplica& replica) { replica.Remove(log); });
   }
-  TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
+  const bool have_holders_said = TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
   const Holdings::Held held = TRY(catalog_.holdings.Find(run));
   TRY(census_taker_.CheckEraOf(held.entry));
+  if (!have_holders_said) {
+    const Verdict verdict = Judge(catalog_.peers.self(), held.entry, current);
+    if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
+    if (verdict != Verdict::kRelease) return {};
+    if (PinsAPartOf(current.entry, held.pins)) return LeaveToRepair(current, held.pins);
+  }
   TRY(KeepTombstone(catalog_, held.entry, current));
   if (WouldGiveUpLastCopy(catalog_, held, current)) {
     const auto is_worth_it = [&](const Part& part) {
@@ -298,19 +328,42 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
 Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
   const RunEntry& entry = current.entry;
   if (entry.stage != RunStage::kSettled || std::ranges::count(entry.Keepers(), catalog_.peers.self()) > 0) return {};
-  const RunEntry held = TRY(catalog_.holdings.Find(entry.id)).entry;
-  const std::vector<NodeId> holders = entry.Holders();
-  const bool was_not_needed =
-      held.version == entry.version + 1 && held.HasResultsOf(entry) &&
-      (entry.has_lost_part ||
-       !NeedsRepair(WithPresentCopies(catalog_, entry), *catalog_.peers.view(), {holders.begin(), holders.end()}));
+  const auto [held, pins] = TRY(catalog_.holdings.Find(entry.id));
+  const bool is_of_repair = held.version == entry.version + 1 && held.HasResultsOf(entry);
   const bool was_forgotten = held.version > entry.version && held.era() < catalog_.census.era() &&
                              !(held.stage == RunStage::kSettled && IsAnswer(held.status));
-  if (!was_not_needed && !was_forgotten) return {};
+  if (!is_of_repair && !was_forgotten) return {};
+  if (!was_forgotten && !entry.has_lost_part) {
+    const RunEntry present = WithPresentCopies(catalog_, entry);
+    const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+    const std::vector<NodeId> holders = entry.Holders();
+    const std::set<NodeId> lost(holders.begin(), holders.end());
+    if (NeedsRepair(WithCopiesBeyondACut(*view, present), *view, lost)) return {};
+    if (NeedsRepair(present, *view, lost)) return LeaveToRepair(current, pins);
+  }
   TRY(catalog_.table.Update(current, [&](RunEntry& next) -> Result<bool> {
     return std::exchange(next.version, held.version) == entry.version + 1;
   }));
   Hint(entry.id);
+  return {};
+}
+
+// This node cannot ask the holders whether its copy is spare, so it names itself as a place to look. Repair asks them,
+// and relieves it once three are proved. The write also ends any proposal for that version, whose copy it keeps.
+Result<> Collector::LeaveToRepair(const StoredEntry& current, std::span<const FileRef> pins) {
+  bool is_named = false;
+  const StoredEntry after = TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
+    is_named = entry.version == current.entry.version + 1;
+    for (Part& part : entry.parts) {
+      if (std::ranges::count(pins, part.file) == 0) continue;
+      is_named &= part.holders.size() >= kCopies;  // Among the first three it would be taken for a copy.
+      part.holders.push_back({catalog_.peers.self(), kUnproven});
+    }
+    return is_named;
+  }));
+  if (!is_named) return {};
+  catalog_.AskForRepair();
+  TRY(catalog_.holdings.Review(after));  // So that its copy names it, and passes for no other node's.
   return {};
 }
 

@@ -38,6 +38,7 @@ class Collector {
   Result<bool> AbandonIfOverdue(const StoredEntry& current);
   Result<> Review(const StoredEntry& current, std::span<const LogName> logs);
   Result<> EndForsakenProposal(const StoredEntry& current);
+  Result<> LeaveToRepair(const StoredEntry& current, std::span<const FileRef> pins);
   Result<> Offer(const StoredEntry& current);
   Result<> MendEntry(RunId run, bool tell_others);
   Result<> Restore(const StoredEntry& current);

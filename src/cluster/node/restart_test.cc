@@ -71,8 +71,8 @@ TEST(Restart, ASpareCopyIsFreedThoughEveryHolderHasRestartedSinceItsProof) {
 
 TEST(Restart, SoIsOneWhoseNodeIsCutOffFromThem) { CheckSpareCopyIsFreed(/*is_cut_off=*/true); }
 
-// NSI1, which is open. The holders' copies count for the steward, but this node cannot ask after them.
-TEST(Restart, DISABLED_AProposalThatWasNeverNeededIsFreedThoughItsNodeIsCutOffFromARestartedHolder) {
+// The holders' copies count for the steward, but this node cannot ask after them.
+TEST(Restart, AProposalThatWasNeverNeededIsFreedThoughItsNodeIsCutOffFromARestartedHolder) {
   CheckScenario(3, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
     const ModelClient& client = scenario.SaveRun();
     cluster.RunFor(1min);
