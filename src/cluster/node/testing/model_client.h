@@ -41,6 +41,8 @@ class ModelClient : private Courier {
   bool may_be_in_bin() const { return may_be_removed_ && !may_be_purged_; }
 
   RunId run() const { return run_; }
+  // In which it first tried to submit.
+  std::optional<etcd::Era> era() const { return era_; }
   // Before Submit.
   void NameJob(std::string name) { spec_.name = std::move(name); }
   // For requests of one's own, as this user.

@@ -190,8 +190,7 @@ class Ordeal {
     cluster_.threads().Sleep(dice_.Below(2000ms));
     const Time submitted = cluster_.now();
     client.Submit();
-    const auto accepted = cluster_.entries().find(client.run());
-    const auto first_era = accepted == cluster_.entries().end() ? std::nullopt : std::optional(accepted->second.era());
+    const bool may_repeat_a_lost_run = cluster_.may_have_lost_runs();
     const bool stops = !is_gentle && dice_.OneIn(faults_.contains(Fault::kBin) ? 3 : 8);
     if (stops) {
       cluster_.threads().Sleep(dice_.Below(2000ms));
@@ -200,9 +199,12 @@ class Ordeal {
     }
     const RunEntry entry = client.Wait();
     if (!IsAnswer(entry.status)) {
-      // An order to recover is no excuse unless it took effect during this run.
+      // An order to recover is no excuse unless it took effect during this run. During its submission is not enough,
+      // unless the cluster cannot tell whether an earlier try had an answer.
+      const etcd::Era accepted_in = cluster_.EraOfAcceptance(client.run());
+      const bool is_in_doubt = may_repeat_a_lost_run && client.era() != accepted_in && WasGivenUp(entry);
       const bool has_met_new_era =
-          administration_.has_started_over() && (first_era != entry.era() || cluster_.has_forgotten());
+          administration_.has_started_over() && (accepted_in != entry.era() || is_in_doubt || cluster_.has_forgotten());
       if (!stops && (is_gentle || !(injector_.may_abort() || has_met_new_era)))
         cluster_.Breach("a job was aborted needlessly:" + DescribeRuns());
       return;

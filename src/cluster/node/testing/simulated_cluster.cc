@@ -301,6 +301,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   if (!written) return;
   const RunEntry& entry = *written;
   if (NamesTransientNode(entry)) Breach(fmt::format("run {}: it depends on a transient node", ToString(entry.id)));
+  accepted_in_.try_emplace(entry.id, entry.era());
   RunEntry& known = entries_.try_emplace(entry.id, entry).first->second;
   spdlog::debug("run {}: {} writes stage {} after {}, in version {:x} after {:x}", ToString(entry.id), ToString(writer),
                 std::to_underlying(entry.stage), std::to_underlying(known.stage), entry.version, known.version);

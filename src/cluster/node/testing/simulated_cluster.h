@@ -71,6 +71,10 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   const std::map<RunId, RunEntry>& entries() const { return entries_; }
   // Whether etcd has ever lost a write to one of those.
   bool has_forgotten() const { return !forgotten_.empty(); }
+  // That of the run's first entry in etcd, which may be one that a holder has put back.
+  etcd::Era EraOfAcceptance(RunId run) const { return accepted_in_.at(run); }
+  // By the census that was last written.
+  bool may_have_lost_runs() const { return census_ && census_->may_have_lost_runs(); }
   bool was_restored_while_two_were_leaving() const { return was_restored_while_two_were_leaving_; }
   // Whether the census that was last written waits for it.
   bool IsAwaited(NodeId node) const { return !census_ || std::ranges::count(census_->unheard, node) > 0; }
@@ -129,6 +133,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   std::map<NodeId, TransientProcess*> transients_;
   std::map<RunId, RunEntry> entries_;
   std::optional<tine::Census> census_;
+  std::map<RunId, etcd::Era> accepted_in_;
   std::map<std::tuple<RunId, TaskId, std::uint32_t>, Duration> used_readings_;
   std::map<std::pair<RunId, Epoch>, Bytes> answers_;
   std::optional<std::string> breach_;
