@@ -17,7 +17,18 @@ constexpr auto kKeptAfterUse = 2min;
 constexpr auto kAnswerTime = 8s;
 // A search goes to the next node in line as well, if it has had no answer by then.
 constexpr auto kSearchPatience = 300ms;
-static_assert(4 * kRoundInterval < ShardIndex::kLogKept);
+// An index that is not its steward's catches up whenever it is used, so its rounds need only keep it within the log.
+constexpr auto kLagOfOthers = 7s;
+static_assert(4 * (kRoundInterval + kLagOfOthers) <= ShardIndex::kLogKept);
+
+// Each node has its own moment in the interval. Or nodes that start together would ask etcd together for ever after.
+Deadline NextRoundOf(NodeId node) {
+  constexpr int kMoments = 13;
+  const std::chrono::nanoseconds phase =
+      std::chrono::nanoseconds(kRoundInterval) * (std::to_underlying(node) % kMoments) / kMoments;
+  const Deadline now = After(0s);
+  return now + kRoundInterval - (now.time_since_epoch() + phase) % kRoundInterval;
+}
 
 }  // namespace
 
@@ -68,8 +79,8 @@ void Indexer::Run(const std::stop_token& stop) {
 
     const bool is_round = Passed(next_round);
     const bool is_audit = is_round && Passed(next_audit);
-    if (is_round) next_round = After(kRoundInterval);
-    if (is_audit) next_audit = After(kAuditInterval);
+    if (is_round) next_round = NextRoundOf(peers_.self());
+    if (is_audit) next_audit = next_round + kAuditInterval - kRoundInterval;
     const std::vector<unsigned> own = StewardedShards(*view, peers_.self());
     pause = indexes.empty() ? 1h : next_round - After(0s);
     if (!failing_.empty()) pause = std::min<std::chrono::nanoseconds>(pause, kRetryInterval);
@@ -77,7 +88,9 @@ void Indexer::Run(const std::stop_token& stop) {
       const bool is_listing = !index->is_complete();
       if (!is_listing && !is_round) continue;
       Result<> read = is_listing ? index->CatchUp() : is_audit ? index->Audit() : Result<>();
-      if (read && is_round) read = std::ranges::count(own, shard) > 0 ? index->TrimLog(After(0s)) : index->CatchUp();
+      if (read && is_round)
+        read =
+            std::ranges::count(own, shard) > 0 ? index->TrimLog(After(0s)) : index->CatchUp(After(0s) - kLagOfOthers);
       if (!read) {
         spdlog::debug("cannot index the runs: {}", read.error().message);
         if (is_listing) pause = std::min<std::chrono::nanoseconds>(pause, 4 * kRetryInterval);
