@@ -9,7 +9,7 @@ tine_library(schedule_testing
           testing/simulated_node.cc testing/simulation.cc
   LINKS tine_schedule tine_simulation)
 tine_test(schedule SHARDS 4
-  SOURCES cluster_test.cc failover_test.cc
+  SOURCES cluster_test.cc checkpoint_copies_test.cc failover_test.cc
           fetches_test.cc given_up_tests_test.cc night_test.cc peers_test.cc placement_test.cc random_faults_test.cc scheduler_test.cc
           shares_test.cc spread_test.cc
           preemption_test.cc timeline_test.cc

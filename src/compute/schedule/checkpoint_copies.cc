@@ -8,7 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenRequests = 1s;
-constexpr Duration kBetweenChecks = 5s;  // The holder may have restarted, with an empty disk.
+constexpr Duration kBetweenChecks = 5s;     // The holder may have restarted, with an empty disk.
+constexpr Duration kLeastWorkChecked = 1s;  // Less is cheaper to do again, if the copy is lost too.
 constexpr Duration kRefusalRemembered = 10s;
 constexpr Duration kBetweenChoices = 1s;
 
@@ -28,7 +29,7 @@ std::optional<Checkpointed> CheckpointCopies::OnKept(NodeId from, const Checkpoi
     ChooseHolder();
   }
   if (kept.work != own->second.work) return std::nullopt;
-  own->second.next_request = link_.now() + kBetweenChecks;
+  own->second.next_request = own->second.work < kLeastWorkChecked ? Time::max() : link_.now() + kBetweenChecks;
   if (std::exchange(own->second.is_copied, true)) return std::nullopt;
   return Checkpointed{kept.task, from, own->second.work};
 }

@@ -580,7 +580,7 @@ Result<std::uint64_t> Attempt::UseTool(abi::UseTool use) {
   if (rules_version() < 14) use.waits_for_ever = 0;
   has_polled_ = true;
   TRY(ReleaseTextIfDue());
-  return Answer(TRY(ServeToolCall(use, guest_, host_.log(), tools_)));
+  return Answer(TRY(ServeToolCall(use, guest_, host_.log(), tools_, early_commits_)));
 }
 
 Result<> Attempt::WhileToolWorks() {

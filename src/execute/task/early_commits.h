@@ -20,7 +20,14 @@ class EarlyCommits {
   void OnTimer() {
     if (!host_.log().has_uncommitted()) return first_seen_.reset();
     if (!first_seen_) first_seen_ = Clock::now();
-    if (host_.WantsCommit() || Clock::now() - *first_seen_ >= gap_) Commit();
+    if (host_.WantsCommit() || (!is_wait_committed_ && Clock::now() - *first_seen_ >= gap_)) Commit();
+  }
+
+  // After each call to a tool. It was *vain* if only a tool could end the task's wait, and this one did not.
+  // Once a replay gets as far as such a wait, the calls that prolong it are no reason for a commit.
+  void OnToolCall(bool was_vain) {
+    vain_calls_ = was_vain ? vain_calls_ + 1 : 0;
+    is_wait_committed_ &= was_vain;
   }
 
   // No timer runs while it waits.
@@ -33,7 +40,8 @@ class EarlyCommits {
 
   // Nothing rests on it yet, so a failure is left for the commit that must succeed.
   void Commit() {
-    std::ignore = host_.log().Commit();
+    // Just before the first, another tool may have ended the wait.
+    is_wait_committed_ = host_.log().Commit() && vain_calls_ >= 2;
     first_seen_.reset();
     last_ = Clock::now();
     gap_ = std::min(2 * gap_, kLongestGap);
@@ -43,6 +51,8 @@ class EarlyCommits {
   std::chrono::milliseconds gap_{500};
   std::optional<Clock::time_point> first_seen_;
   std::optional<Clock::time_point> last_;
+  std::uint64_t vain_calls_ = 0;  // In a row.
+  bool is_wait_committed_ = false;
 };
 
 }  // namespace tine

@@ -6,7 +6,8 @@
 
 namespace tine {
 
-Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, LiveTools& source) {
+Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, LiveTools& source,
+                            EarlyCommits& commits) {
   if (given.action > abi::ToolAction::kLast || given.input.size > abi::kMostToolInputBytes) {
     throw TaskFault{"the task made a call to a tool that its node does not know"};
   }
@@ -17,7 +18,10 @@ Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest,
               .source = source};
   TRY(log.UseTool(use));
   const ToolReply& reply = use.reply;
-  if (given.waits_for_ever != 0 && reply.output.empty() && reply.errors.empty() && source.Has(use.call.tool)) {
+  const bool was_vain =
+      given.waits_for_ever != 0 && reply.output.empty() && reply.errors.empty() && source.Has(use.call.tool);
+  commits.OnToolCall(was_vain && use.call.input.empty() && reply.state != abi::ToolState::kExited);
+  if (was_vain) {
     source.NoteVainWait(std::clamp<std::chrono::nanoseconds>(use.call.patience, {}, std::chrono::hours(1)));
   }
   Bytes answer = ToBytes(

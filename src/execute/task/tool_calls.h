@@ -1,6 +1,7 @@
 #pragma once
 
 #include "abi/tools.h"
+#include "execute/task/early_commits.h"
 #include "execute/task/guest_memory.h"
 #include "execute/task/host.h"
 #include "execute/tool/exchange.h"
@@ -9,6 +10,7 @@
 namespace tine {
 
 // Serves abi::Call::kUseTool, and returns its answer.
-Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, LiveTools& source);
+Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, LiveTools& source,
+                            EarlyCommits& commits);
 
 }  // namespace tine
