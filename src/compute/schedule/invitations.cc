@@ -46,7 +46,7 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   tied_ = !urgent_ && fetch_time > kDearFetch;
   std::erase_if(invited_, [&](const auto& entry) {
     if (urgent_ && !was_urgent && !entry.second.accepted) return true;
-    return now - entry.second.renewed > kRenewal || link_.peers().IsSuspect(entry.first);
+    return now - entry.second.renewed > link_.peers().Scaled(kRenewal) || link_.peers().IsSuspect(entry.first);
   });
   const std::uint64_t working = accepted();
   const std::uint64_t unanswered = std::min(backlog, kFirstInvitations + 2 * working)
@@ -71,7 +71,7 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
 bool Recruiter::IsPosted() const {
   const Node& node = link_.node();
   return node.postings.contains(link_.run()) && node.posted.contains(link_.run()) &&
-         node.now - node.posted_at < kPatienceWithAccountant;
+         node.now - node.posted_at < node.peers.Scaled(kPatienceWithAccountant);
 }
 
 // Each node that runs tests also saves packs on three others. It goes by the processor time of those that have run

@@ -56,7 +56,9 @@ QueueReply JobQueue::ServeUnasked(NodeId node) {
 
 // As Slots::StandingOf, but for what only each node knows. Users take turns.
 void JobQueue::Rank(const SlotTimes& usage) {
-  std::erase_if(entries_, [&](const auto& entry) { return node_.now - entry.second.repeated > kPostingRemembered; });
+  std::erase_if(entries_, [&](const auto& entry) {
+    return node_.now - entry.second.repeated > node_.peers.Scaled(kPostingRemembered);
+  });
   const auto standing_of = [&](const Entry* entry) {
     const Posting& posting = entry->posting;
     const Duration pressing = node_.cluster.IsPressing(posting.outlook.next) ? posting.outlook.next.time : 0s;

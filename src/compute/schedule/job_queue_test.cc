@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/simulation/seeds.h"
+#include "compute/schedule/shares.h"
 #include "compute/schedule/testing/simulation.h"
 
 namespace tine::schedule::testing {
@@ -98,6 +99,34 @@ TEST(JobQueue, AJobThatWaitsSendsNothing) {
   for (int job = 0; job < 64; ++job) cluster.SubmitList(std::vector<Duration>(200, 1h), {.user = "ann"});
   cluster.RunFor(10s);
   EXPECT_LT(cluster.Measure(10s).all_messages, before + 3);
+}
+
+// Each message that it has had would be answered at length, just when the cluster needs its processor.
+TEST(JobQueue, ANodeTellsASlowAccountantLessAndLess) {
+  constexpr NodeId kAccountant{1};
+  Node node({});
+  node.peers.SetLive({kAccountant});
+  Shares shares(node);
+  const auto count_messages = [&](Duration time, bool are_answered) {
+    std::size_t count = 0;
+    for (const Time end = node.now + time; node.now < end; node.now += 50ms) {
+      shares.Charge("ann", 50ms);
+      shares.Tick();
+      if (std::exchange(node.effects, {}).empty()) continue;
+      ++count;
+      if (are_answered) shares.On(kAccountant, Totals());
+    }
+    return count;
+  };
+  EXPECT_GE(count_messages(10s, /*are_answered=*/true), 30);
+  EXPECT_LE(count_messages(40s, /*are_answered=*/false), 15);
+  EXPECT_GE(count_messages(4s, /*are_answered=*/true), 1);
+  count_messages(2s, /*are_answered=*/true);
+  EXPECT_GE(count_messages(10s, /*are_answered=*/true), 30);
+
+  count_messages(40s, /*are_answered=*/false);
+  node.peers.SetLive({kAccountant, NodeId{2}});
+  EXPECT_GE(count_messages(1s, /*are_answered=*/true), 3) << "its successor is told at once";
 }
 
 void CheckUrgentJobs(std::uint32_t nodes, std::uint32_t slots) {

@@ -53,6 +53,7 @@ class Peers {
   // nodes that were given up on turn out to be alive, as one swamped worker would, and shrinks back with time.
   Duration patience() const;
   void ScaleTimeouts(double factor) { timeout_scale_ = factor; }
+  Duration Scaled(Duration time) const { return std::chrono::ceil<Duration>(time * timeout_scale_); }
   // Suspects a node that has said nothing for that long.
   void SuspectIfSilent(NodeId node);
 
@@ -69,7 +70,6 @@ class Peers {
   };
 
   bool IsLive(NodeId node) const { return std::ranges::binary_search(live_, node); }
-  Duration Scaled(Duration time) const { return std::chrono::ceil<Duration>(time * timeout_scale_); }
 
   NodeId self_;
   const Time& now_;

@@ -26,6 +26,12 @@ constexpr Duration kTellingPeriodPerNode = 2ms;
 
 constexpr Duration kLoadRemembered = 5s;
 
+// From this many unanswered messages on, each doubles the wait for the next. Or a slow accountant would collect a
+// backlog that it takes long to answer, once it is well again.
+constexpr int kFewAnswersOwed = 3;
+constexpr int kMostDoublings = 4;
+static_assert(kTellingPeriod * (1 << kMostDoublings) < kLoadRemembered);
+
 // Whatever another node sends, no sum overflows.
 void Add(SlotTime& sum, const SlotTime& more) {
   constexpr Duration kMost = std::chrono::years(100);
@@ -123,6 +129,7 @@ void Shares::On(NodeId from, const Totals& totals) {
     return node_.Tell(*totals.addressee, std::move(passed));
   }
   relay_.OnAnswer();
+  answers_owed_ = std::max(answers_owed_ - 2, 0);  // So that those which were lost are soon forgiven.
   totals_ = untold_;
   Add(totals_, totals.times);
   node_.cluster = totals.load;
@@ -135,11 +142,18 @@ Duration Shares::TellingPeriod() const {
   return std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(node_.peers.live()));
 }
 
+bool Shares::AwaitsAnswers() const {
+  const int doublings = answers_owed_ - kFewAnswersOwed + 1;
+  return doublings > 0 && node_.now - told_at_ < kTellingPeriod * (1 << doublings);
+}
+
 void Shares::Tick() {
   Fade();
   const NodeId accountant = FindAccountant(node_);
   const bool is_accountant = accountant == node_.options.self;
   if (is_accountant) AddUpLoads();
+  if (std::exchange(accountant_, accountant) != accountant) answers_owed_ = 0;
+  if (AwaitsAnswers()) return;
   const bool is_idle = untold_.empty() && work_ == 0s && remainder_.work == 0s && !queue_client_.has_postings();
   if ((is_idle || node_.now - untold_since_ < TellingPeriod()) && !queue_client_.HasNews()) return;
   if (is_accountant) {
@@ -150,6 +164,8 @@ void Shares::Tick() {
     const NodeId relay = has_relays_ ? relay_.Next(node_) : accountant;
     if (relay != accountant) spent.author = node_.options.self;
     node_.Tell(relay, std::move(spent));
+    answers_owed_ = std::min(answers_owed_ + 1, kFewAnswersOwed - 1 + kMostDoublings);
+    told_at_ = node_.now;
   }
   untold_.clear();
   untold_since_ = node_.now;
@@ -159,7 +175,8 @@ void Shares::AddUpLoads() {
   constexpr Duration kMost = std::chrono::years(100);
   if (node_.now - added_up_ < kFadeStep) return;
   added_up_ = node_.now;
-  std::erase_if(loads_, [&](const auto& entry) { return node_.now - entry.second.when > kLoadRemembered; });
+  std::erase_if(loads_,
+                [&](const auto& entry) { return node_.now - entry.second.when > node_.peers.Scaled(kLoadRemembered); });
   Load& sum = node_.cluster = OwnLoad();
   held_ = own_held_;
   for (const auto& [node, told] : loads_) {
@@ -170,7 +187,7 @@ void Shares::AddUpLoads() {
     sum.remainder.Add(load.remainder);
   }
   queue_.Rank(totals_);
-  for (const NodeId idle : queue_.ChooseIdleNodes(TellingPeriod() + 1s)) {
+  for (const NodeId idle : queue_.ChooseIdleNodes(TellingPeriod() + node_.peers.Scaled(1s))) {
     if (idle == node_.options.self) {
       queue_client_.OnReply(queue_.ServeUnasked(idle));
     } else {

@@ -60,6 +60,7 @@ class Shares {
     return {work_, node_.options.slots, node_.draining ? 0 : node_.options.task_bytes, remainder_};
   }
   Duration TellingPeriod() const;
+  bool AwaitsAnswers() const;
   void AddUpLoads();
   void Answer(NodeId node, NodeId relay, std::optional<Transfer> grant, std::optional<QueueReply> queue);
   // Books it at once, for the cluster and for the node that asked.
@@ -79,6 +80,9 @@ class Shares {
   QueueClient queue_client_{node_};
   bool has_relays_ = false;
   RelayChoice relay_;
+  NodeId accountant_{};
+  int answers_owed_ = 0;  // By that one. Roughly, since messages may be lost.
+  Time told_at_{};
   std::set<NodeId> unanswered_;  // On the accountant: those that it last served unasked through their first relay.
   Time added_up_{};
   Time faded_{};
