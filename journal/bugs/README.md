@@ -6,7 +6,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 Numbers from 101 were found by independent testers at 1f509984 (release 0.5.0) or later. **A** is a hole that this journal or the manual
 admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 leaks.
 *A limit* is something that no rule can remove; [limits.md](../../docs/limits.md#what-tine-cannot-rule-out) lists those.
-`scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages.
+`scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages. An open bug's **Known issue** is
+the one short sentence that the README shows: what happens, and what to do. Any further detail follows it under **In full**.
 
 | Id | What happened | Status |
 |---|---|---|
@@ -205,6 +206,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W946](W946-a-copied-time-is-1970.md) | A file to which a bench copies another's time looks oldest to `after` | fixed |
 | [W960](W960-renamed-files-look-new-to-after.md) | `after` finds some files newer than they are | fixed |
 | [W962](W962-a-night-is-its-own-baseline.md) | A gate could pass by comparing a night with itself | fixed |
+| [W2400](W2400-a-binary-receipt-breaks-scripts.md) | A script that read every file of an `--out` folder as text stopped at the receipt | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -411,6 +413,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B921](B921-a-home-on-nfs-served-one-host.md) | With a home folder on NFS, Tine worked on one host only | fixed |
 | [B922](B922-remedies-that-could-not-help.md) | Three remedies could not help | fixed |
 | [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |
+| [B2300](B2300-an-install-ships-what-the-examples-left.md) | An install shipped what the examples had left | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
