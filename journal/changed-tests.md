@@ -1005,3 +1005,13 @@ With [running tests that can be read](live-tests.md):
 | `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` | Its body is a function, which a second test calls too. Its seeds and limits are the same |
 
 A second reader found each as strict, after narrowing the first to the list's own tests. The JUnit report's test of memory and the outside judge's P44, above, have had a second reader too.
+
+## A submission that meets a restore
+
+[H2150](bugs/H2150-the-simulator-blames-a-submission-that-meets-a-restore.md) has the traces.
+
+| Change | Why |
+|---|---|
+| Simulator: an abort is excused if a new era began after the run's first entry in etcd, where it was after `Submit` had returned | A run is in flight from its first entry. Its client may be told only once it has been given up, and the judge then saw no change of era |
+| It is also excused if the run was given up as it was accepted, its client had begun in an earlier era, and the census said that runs may have been lost | Rule 19 demands that abort. Without any one of the three, it is still a breach. Both excuses still need a restore or `recover` |
+| `Restart.AProposalThatWasNeverNeededIsFreedThoughItsNodeIsCutOffFromARestartedHolder` is no longer disabled | NSI1 is fixed. Its body is the same |

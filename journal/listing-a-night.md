@@ -42,10 +42,26 @@ On one host, at a load of over 100 on 32 cores; one run each.
 With 7 jobs on 8 nodes and 30 people (`make bench-standing`), the slowest of 60 took 0.13 s for `ls` and for `tests`, and 0.06 s for the page. A run with 900 jobs was stopped before it had figures: its 16 nodes took
 about a third of a core each, with over a thousand sleeping tests, and that was more than the shared host could spare.
 
-The reproducer still fails. It counts all of etcd's requests around one `ls`, the cluster's own too, and allows 100. It counted 204. etcd's log showed that most were not the command's: nodes that start together made their indexes' rounds and audits
+The reproducer failed for long. It counts all of etcd's requests around one `ls`, the cluster's own too, and allows 100. It counted 204. etcd's log showed that most were not the command's: nodes that start together made their indexes' rounds and audits
 at the same moments for ever after, up to 200 requests at once. With a phase for each node, by its id, the count was 63 in one run. That was taken back, since `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` then failed:
 it passed only when a round fell within its limit ([H945](bugs/H945-repair-waits-for-a-round.md)). With that mended, the phases were tried again, and repair was prompt on 400 seeds of 400.
-They were taken back once more: with the new timing, seed 12 of `WholeNodes.KeepThemUnderUncleanFaults` met the first cause of [NSI1](bugs/NSI1-a-cut-off-node-keeps-a-spare-copy.md), which must be mended first.
+They were taken back once more: with the new timing, seed 12 of `WholeNodes.KeepThemUnderUncleanFaults` met the first cause of [NSI1](bugs/NSI1-a-cut-off-node-keeps-a-spare-copy.md), which had to be mended first.
+
+Now that it is, each node has its phase. An index that is not its steward's also skips a round if it has caught up in the last 7 s. LSRUNS
+
+## What etcd is asked at rest
+
+By a log of every request, on 32 nodes. Each read goes to two members.
+
+| Request | A second | Grows with the nodes? | Why it stays |
+|---|---|---|---|
+| The census | 32 | Up to 80 | A node learns of a new era by it, and then saves the latest write that it has seen. Rule 19 rests on both |
+| Leases | 26 | Yes | Four renewals for each lease |
+| A node's own health report | 20 | Up to 100 | The read finds a member whose disk hangs. The census would too, but not while the node lacks its proof |
+| The members' checks of themselves | 32 | No | They decide when a member restarts or is replaced |
+| The indexes' rounds, and the stewards' open runs | 18 to 30 | No | The rounds of deputies have been halved |
+
+On 16 nodes with 120 jobs, the sum went from 118 a second to 108, in one run each. Nothing else could go without touching how nodes notice that etcd has gone back, so it was left.
 
 ## Wrong guesses
 

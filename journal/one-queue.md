@@ -43,14 +43,23 @@ A relay's connections grow as a thirty-second of the cluster, so beyond about 1,
 A test that slept in a tool took a checkpoint every 3 s, of 13 kB and eleven messages. Now a task takes another only once it has used 30 ms of processor time.
 By itself that took `waiting_jobs_never_stop_talking` from 8.9 messages a second for each job to 2.6 and 1.3, in one run before and two after, on a busy host.
 
+A count by kind then showed two more streams from such a test. Each second's vain wait is logged, and the log was committed every 16 s for ever, at ten messages each time. And its node asked every 5 s whether the checkpoint was still kept, at three.
+
+| Stream | Now | Rejected |
+|---|---|---|
+| Commits by age | None once a wait that only a tool can end has been committed, since a replay then gets as far as the hang. An abort still commits the rest | A longer gap for every task: one that reads the clock and hangs would lose more of its log |
+| Asking after a checkpoint | Not for one that holds under a second of work | Asking less often as it ages: hours of work would be on one disk for longer, after the holder came back empty |
+
+Together they took the reproducer from 1.8, 1.8 and 1.5 messages a second for each job to 0.0, 0.4 and 0.8, at a load of 50 to 210. It takes the difference of two counts of about 7,000, so it is noisy.
+
 ## Measured
 
 [What a full cluster costs](../docs/scale.md#a-full-cluster), with the queue and without. In the simulator, an urgent job of 100 five-second tests ends after 6.0 to 6.6 s on 1,000 nodes of 16 slots with 900 jobs.
-That leaves out the upload of its program and the acknowledgement. On real nodes, `waiting_jobs_never_stop_talking` counts 1.3 to 2.6 messages a second for each job, from 16 to 18, and still fails: it allows one.
+That leaves out the upload of its program and the acknowledgement. On real nodes, `waiting_jobs_never_stop_talking` counts under one message a second for each job, from 16 to 18.
 
 ## What is left
 
-- A list with no history starts its first test beside the slots, since it may be short. So the jobs of `waiting_jobs_never_stop_talking` do not only wait. A count by kind gave half of what they add to that test's input log, and
-  most of the rest to asking, every 5 s, whether its checkpoint is still kept. To park such a test once it has proved long would end both, but a job of one long test would then wait for a slot.
+- A list with no history starts its first test beside the slots, since it may be short. So the jobs of `waiting_jobs_never_stop_talking` do not only wait.
+  To park such a test once it has proved long would save its sandbox, but a job of one long test would then wait for a slot.
 - A lead has a connection to each of its workers.
 - Most messages of a full cluster are the heartbeats of running tasks: twelve a second between each worker and each lead that it works for.

@@ -56,6 +56,22 @@ Durations did no good, since on a crowded host they grow with each node that joi
 900 submissions at once, on 32 nodes that share three cores with the clients: 0.6.0 took 184 in 150 s, at a load of 195. With the client's kept handshakes, but before the turnstile, 193 were taken, at 176; refusals fell from 651 to 338, and the rest were still waiting.
 It was not run again. On eight cores 0.6.0 takes all 900.
 
+## The accountant's backlog
+
+The last row of the first table was worse than those before it. A log of every message and request, by kind, [showed why](bugs/H2151-a-slow-accountant-collects-a-backlog.md): reports to the accountant were the one stream that nothing slowed down.
+A node now waits longer for each report that is unanswered, and the queue's five timeouts stretch with strain. The two were not measured apart.
+
+| 128 nodes, messages a second | Before | After |
+|---|---|---|
+| Reports to the accountant, in the last 20 s on one core | 692 | 166 |
+| Invitations, in that time | 689 | 168 |
+| Messages of over 1,500 bytes, in the first 4 s after relief | 4,280 | 307 |
+| All messages, 4 to 8 s after relief; at rest there are 3,300 | 8,200 | 3,400 |
+
+RUNS
+
+Numbering the reports would tell exactly how many are unanswered. That was not built, since it needs a new field in both messages, and a rough count is enough.
+
 ## Wrong guesses
 
 - "Starved nodes will see their own ticks late." Those that host etcd did, by 16 times. The rest mostly sleep, so the kernel wakes them soon: many stayed near 2, and went on giving up handshakes with the five that were swamped. So handshakes are kept too.

@@ -334,6 +334,6 @@ has for that task, or the text and files of the task whose join the model says c
 Seven were caught, by P147 to P150 and P152 to P154. **The one for P156 was missed**: it shows only in the coverage of an aborted run that has a failed bench. No bug was planted in the product for P140 to P146, P151 or P155.
 
 **The simulator**, at 0830c409. Of 1,500 unclean seeds from 7100000, three failed, and none with a wrong answer. In 7100850 a node does not let go of a spare copy, which is NSI1's symptom.
-In 7100947 and 7101350 a job "was aborted needlessly" after etcd went back, as at b6a6a58f; they were not traced further. All 400 seeds of `seven` from 7200000 passed. `further` was stopped after 25 seeds from 7300000, which passed.
+In 7100947 and 7101350 a job "was aborted needlessly" after etcd went back, as at b6a6a58f; that was [the judge's mistake](bugs/H2150-the-simulator-blames-a-submission-that-meets-a-restore.md), in the seeds of that kind that were traced later. All 400 seeds of `seven` from 7200000 passed. `further` was stopped after 25 seeds from 7300000, which passed.
 
 **Not run:** `make promises`, the other sweeps, the sanitizers and the fuzzers.

@@ -45,8 +45,9 @@ TEST_P(SpareCopy, IsFreedThoughItsNodeIsCutOffFromAHolder) {
   CheckScenario(2, 16, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();
     cluster.RunFor(1min);  // Its lead has the files too, until it collects them.
-    MakeSpareCopy(cluster, scenario.EntryOf(client), GetParam());
+    const NodeId spare = MakeSpareCopy(cluster, scenario.EntryOf(client), GetParam());
     scenario.Finish("it has three copies and no more", [&] {
+      while (cluster.roles(spare)->holdings().Find(client.run())) cluster.threads().Sleep(1s);
       while (!client.Audit(cluster.config().AllNodes(), {}, /*lead_may_not_know=*/false)) cluster.threads().Sleep(4s);
     });
     const std::uint64_t version = scenario.EntryOf(client).version;
