@@ -47,7 +47,8 @@ at the same moments for ever after, up to 200 requests at once. With a phase for
 it passed only when a round fell within its limit ([H945](bugs/H945-repair-waits-for-a-round.md)). With that mended, the phases were tried again, and repair was prompt on 400 seeds of 400.
 They were taken back once more: with the new timing, seed 12 of `WholeNodes.KeepThemUnderUncleanFaults` met the first cause of [NSI1](bugs/NSI1-a-cut-off-node-keeps-a-spare-copy.md), which had to be mended first.
 
-Now that it is, each node has its phase. An index that is not its steward's also skips a round if it has caught up in the last 7 s. LSRUNS
+Now that it is, each node has its phase. An index that is not its steward's also skips a round if it has caught up in the last 7 s. The reproducer then counted 79, and held.
+It can still fail on a busy host, where its count spans longer: 20 counts at random moments were 28 to 136 at a load of about 200. The build before gave 18 to 85, at a load of under 100.
 
 ## What etcd is asked at rest
 

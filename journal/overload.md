@@ -68,7 +68,13 @@ A node now waits longer for each report that is unanswered, and the queue's five
 | Messages of over 1,500 bytes, in the first 4 s after relief | 4,280 | 307 |
 | All messages, 4 to 8 s after relief; at rest there are 3,300 | 8,200 | 3,400 |
 
-RUNS
+| The reproducer, on a host at a load of 150 to 215 | Well again after | New connections a second, at most; and at rest | Leads replaced for the overload |
+|---|---|---|---|
+| Before | 10 s | 446; 77 | 0 |
+| After, three runs | 6 s; 5 s; 5 s | 343, 463 and 399; 75 | 0 |
+
+So a job ends in time, but two of the three runs made over five times the usual connections, for those 5 s. Every lease is still lost. In the first of them a lead was replaced half a minute before the overload, as a young run's slow lead is.
+The script counts those too.
 
 Numbering the reports would tell exactly how many are unanswered. That was not built, since it needs a new field in both messages, and a rough count is enough.
 

@@ -343,6 +343,8 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [H945](H945-repair-waits-for-a-round.md) | Repair of a new run waits for the index's next round | fixed |
 | [H947](H947-recover-waits-for-its-own-witnesses.md) | On three nodes, `recover` from an empty disk waits 90 s and fails | fixed |
 | [H963](H963-a-job-is-blamed-for-the-holes-of-others.md) | A job that fits alone was aborted for the holes that others had left in the heap | fixed |
+| [H2150](H2150-the-simulator-blames-a-submission-that-meets-a-restore.md) | A job that is being submitted while etcd is restored is "aborted needlessly" | dismissed |
+| [H2151](H2151-a-slow-accountant-collects-a-backlog.md) | A slow accountant collects a backlog, which outlasts the overload | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -678,7 +680,7 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [NRJ1](NRJ1-debug-at-a-step-of-a-list.md) | `debug --step` fails on a run of a list | fixed |
 | [NRK1](NRK1-idle-nodes-leave-before-others-have-saved.md) | Idle nodes leave before the others have saved their tasks | open |
 | [NSH1](NSH1-a-node-that-was-down-lacks-history.md) | A node that was down when a job ended lacks its history | fixed |
-| [NSI1](NSI1-a-cut-off-node-keeps-a-spare-copy.md) | A node that is cut off for good keeps a spare copy, and blames its disk | open |
+| [NSI1](NSI1-a-cut-off-node-keeps-a-spare-copy.md) | A node that is cut off for good keeps a spare copy, and blames its disk | fixed |
 | [NSJ1](NSJ1-one-holder-lacks-a-runs-other-packs.md) | "acknowledged on" named nodes that lacked some of the run | fixed |
 | [NSL1](NSL1-a-function-is-taken-for-verilators.md) | A user's function is taken for Verilator's, and loses its test for null | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
