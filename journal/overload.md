@@ -68,13 +68,13 @@ A node now waits longer for each report that is unanswered, and the queue's five
 | Messages of over 1,500 bytes, in the first 4 s after relief | 4,280 | 307 |
 | All messages, 4 to 8 s after relief; at rest there are 3,300 | 8,200 | 3,400 |
 
-| The reproducer, on a host at a load of 150 to 215 | Well again after | New connections a second, at most; and at rest | Leads replaced for the overload |
+| The reproducer, on a host at a load of 100 to 215 | Well again after | New connections a second, at most; and at rest | Leads replaced for the overload |
 |---|---|---|---|
 | Before | 10 s | 446; 77 | 0 |
-| After, three runs | 6 s; 5 s; 5 s | 343, 463 and 399; 75 | 0 |
+| After, four runs | 6 s; 5 s; 5 s; 6 s | 343, 463, 399 and 375; 75, and 86 in the last | 0, 0 and 0; not known |
 
-So a job ends in time, but two of the three runs made over five times the usual connections, for those 5 s. Every lease is still lost. In the first of them a lead was replaced half a minute before the overload, as a young run's slow lead is.
-The script counts those too.
+So a job ends in time, but two of the four runs made over five times the usual connections, for those 5 s. In the last, 1,155 went to nodes and 1,044 to etcd's two ports: about 17 for each node. They were not traced further.
+Every lease is still lost. The script counted one replaced lead in the first run and in the last. In the first, that was half a minute before the overload, when a young run left a slow lead. The last run's logs were not kept.
 
 Numbering the reports would tell exactly how many are unanswered. That was not built, since it needs a new field in both messages, and a rough count is enough.
 
