@@ -8,6 +8,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 *A limit* is something that no rule can remove; [limits.md](../../docs/limits.md#what-tine-cannot-rule-out) lists those.
 `scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages. An open bug's **Known issue** is
 the one short sentence that the README shows: what happens, and what to do. Any further detail follows it under **In full**.
+Its page also names the file of a test that is marked `xfail`, with a reason that begins with the bug's id. `tests/structure/test_open_bugs.py` checks that.
 
 | Id | What happened | Status |
 |---|---|---|
