@@ -243,6 +243,7 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [S460](S460-a-revoked-users-excerpt-went-on.md) | A revoked user's excerpt went on running | fixed |
 | [S2250](S2250-large-models-hardly-skip-under-debians-verilator.md) | Under Verilator 5.006, most of a large model did not skip | fixed |
 | [S2251](S2251-a-scratch-array-keeps-its-readers-awake.md) | An array that was cleared and then set kept all its readers awake | fixed |
+| [S2252](S2252-tracing-exposes-every-array.md) | With `--trace`, a model could be slower than its ordinary build | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |

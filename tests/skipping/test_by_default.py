@@ -2,6 +2,7 @@
 
 import random
 import re
+import struct
 from pathlib import Path
 
 import pytest
@@ -115,3 +116,18 @@ def test_a_file_that_is_compiled_alone_knows_the_size_of_its_model(tmp_path, sig
     assert "Vtb__Syms.h" not in source.read_text()
     text = call(COMPILER, "-O1", *model.flags, "-S", "-emit-llvm", source, "-o", "-", cwd=tmp_path).stdout
     assert ("__tine_skip_is_on" in text) == (signals > 1000)
+
+
+@pytest.mark.parametrize("verilator", VERILATORS)
+def test_tracing_an_array_does_not_expose_it(tmp_path, verilator):
+    model = Model(verilator, tmp_path, """
+      module tb(input clk, input [2:0] place, output [31:0] out);
+        logic [31:0] words [8];
+        always @(posedge clk) words[place] <= out + 1;
+        assign out = words[~place];
+      endmodule""", "--trace")
+    (tmp_path / "tracing.cpp").write_text("".join(f'#include "{one.name}"\n' for one in tmp_path.glob("obj_dir/*Trace__0*.cpp")))
+    model.compile("tracing.cpp", "tracing.o")
+    call("llvm-objcopy-19", "-O", "binary", "--only-section=.tine.exposed", "tracing.o", "list", cwd=tmp_path)
+    assert "words" in (tmp_path / "obj_dir/Vtb__Trace__0.cpp").read_text()
+    assert sum(end - begin for _, begin, end in struct.iter_unpack("<3Q", (tmp_path / "list").read_bytes())) < 32

@@ -32,7 +32,9 @@ std::optional<Fate> FateInLibrary(llvm::StringRef name) {
   static const llvm::Regex kWriter(
       "^_ZL?[0-9]+VL_|^_ZN(9WDataOutPC|6VlWide|10VlUnpacked|12VlTriggerVec|20VerilatedDeserialize)|^_"
       "ZrsR20VerilatedDeserialize");
-  if (kReader.match(name)) return Fate::kRead;
+  // The newest Verilators generate these, which take an array or a structure by constant reference and dump it.
+  static const llvm::Regex kTracer("___024root__trace_(full|chg)_dtype____[0-9]+P");
+  if (kReader.match(name) || kTracer.match(name)) return Fate::kRead;
   return kWriter.match(name) ? std::optional(Fate::kWritten) : std::nullopt;
 }
 

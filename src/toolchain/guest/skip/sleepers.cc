@@ -8,6 +8,7 @@ namespace {
 
 // In the units of a chunk's weight. They are below what was timed, since a chunk that was busy in a trial may be idle
 // soon after. See journal/skipping.md.
+constexpr std::uint64_t kTurnCost = 120;
 constexpr std::uint64_t kRunCost = 30;
 constexpr std::uint64_t kComparingCost = 15;
 constexpr std::uint64_t kWindowCost = 8;
@@ -26,6 +27,7 @@ class Estimate {
   std::uint64_t DropCostlySleepers() {
     PrivateVector<std::uint64_t> shares(sleepers_.size());
     std::uint64_t total = 0;
+    for (const Segment* segment : wiring_.segments) total += segment->turns * kTurnCost;
     const auto share = [&](const Wiring::Line& line, std::uint64_t cost) {
       const std::uint64_t users = SleepersOn(line);
       if (users == 0) return;
