@@ -337,3 +337,9 @@ Seven were caught, by P147 to P150 and P152 to P154. **The one for P156 was miss
 In 7100947 and 7101350 a job "was aborted needlessly" after etcd went back, as at b6a6a58f; that was [the judge's mistake](bugs/H2150-the-simulator-blames-a-submission-that-meets-a-restore.md), in the seeds of that kind that were traced later. All 400 seeds of `seven` from 7200000 passed. `further` was stopped after 25 seeds from 7300000, which passed.
 
 **Not run:** `make promises`, the other sweeps, the sanitizers and the fuzzers.
+
+## The simulator, with NSI1 fixed
+
+At 9da19a46, five of 2,500 unclean seeds from 8100000 failed: four as [NSI1](bugs/NSI1-a-cut-off-node-keeps-a-spare-copy.md), and one with an abort that the judge did not excuse. So did one of 600 of `further`, as NSI1.
+With the nodes of 179a531f, none failed: of 1,000 unclean seeds from 8100000, 300 of `further` from 8200000, 300 of `nodes` from 8500000, and 700 from 8400000 with only partial cuts, changes and restores.
+The nodes' timing has changed between the two, so a seed may tell another story.

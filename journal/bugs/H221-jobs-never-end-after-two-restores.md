@@ -9,6 +9,7 @@
 **Cause:** Not traced. It has not been shown on real nodes.
 
 The seed passes at 2ce7573b, where it may tell another story. So did 200 more from 6109000, with just those three kinds of fault, once transient nodes and seven members had been added.
+So did 700 of those three kinds from 8400000, once NSI1 had been fixed.
 
 **Fix:** None was tried.
 
