@@ -196,10 +196,8 @@ def chatters(test: Test, text: str) -> dict[str, int]:
     return lines
 
 
-@functools.cache
-def files_of(test: Test, text: str) -> dict[str, set[str]]:
-    """The hashes that each file may have. A test that is stopped may have printed one block more than it logged."""
-    seed, times, links = course(test, text)
+def contents(test: Test, seed: int, times: list[int], links: list[int]) -> dict[str, str]:
+    """Of all its files but the chatter."""
     files = {
         "stdout.log": f"seed {seed}\n" + "".join(f"block {now} {link}\n" for now, link in zip(times, links)),
         "stderr.log": "%Error: tb.sv:1: wrong value\n" * (test.way == "error"),
@@ -209,6 +207,14 @@ def files_of(test: Test, text: str) -> dict[str, set[str]]:
         files["stdout.log"] += "TEST PASSED\n" * (test.way not in ("silent", "abort"))
         files["trace"] = "".join(f"{mix(link + at & MASK)}\n" for link in links for at in range(256))
         files["signature"] = str(links[-1] + (test.way == "expect"))
+    return files
+
+
+@functools.cache
+def files_of(test: Test, text: str) -> dict[str, set[str]]:
+    """The hashes that each file may have. A test that is stopped may have printed one block more than it logged."""
+    seed, times, links = course(test, text)
+    files = contents(test, seed, times, links)
     hashes = {f"{test.name}/{name}": {sha(content)} for name, content in files.items()}
     if test.way in ENDLESS and links:
         hashes[f"{test.name}/sim.log"].add(sha(files["sim.log"].removesuffix(f"{links[-1]}\n")))
@@ -217,10 +223,30 @@ def files_of(test: Test, text: str) -> dict[str, set[str]]:
     return hashes
 
 
+@functools.cache
+def is_true_start(test: Test, text: str, name: str, sha256: str) -> bool:
+    """Of a file that an unfinished test left."""
+    seed, times, links = course(test, text)
+    files = contents(test, seed, times, links)
+    if "chatty" in test.traits:
+        files["chatter"] = "".join(line for link in [test.key + seed, *links[: None if test.way in ENDLESS else -1]] for line in chatter(link))
+    digest = hashlib.sha256()
+    for letter in files.get(name, ""):
+        if digest.hexdigest() == sha256:
+            break
+        digest.update(letter.encode())
+    return name in files and digest.hexdigest() == sha256
+
+
 def wrong_outputs(tests: list[Test], texts: dict[str, str], files: dict[str, str], cases: dict[str, str]) -> list[str]:
-    """Each test that is no error among JUnit's `cases` must be whole, and any other must have left no file."""
+    """Each test that is no error among JUnit's `cases` must be whole, and any other may have left only true starts of its files."""
     kept = [test for test in tests if cases.get(test.name) != "error"]
     right = {name: hashes for test in kept for name, hashes in files_of(test, texts.get(test.name, "")).items()}
+    stopped = {test.name: test for test in tests if test not in kept}
+    for path, sha256 in files.items():
+        owner, _, name = path.partition("/")
+        if owner in stopped and is_true_start(stopped[owner], texts.get(owner, ""), name, sha256):
+            right[path] = {sha256}
     wrong = [f"the file {name}" for name in sorted({*right, *files}) if files.get(name) not in right.get(name, ())]
     wrong += [f"the case {t.name}" for t in kept if cases.get(t.name) != ("passed" if t.verdict == "passed" else "failure")]
     return wrong + ["the cases' names"] * (list(cases) != [test.name for test in tests])

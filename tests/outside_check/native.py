@@ -17,6 +17,7 @@ from farm import BUILD, shell
 
 TOOLS = "sh awk cat gzip make mkdir mv rm seq sha256sum sort tee".split()
 COMMANDS, BENCHES = ("threads", "files", "processes", "pipeline"), ("steps", "steps", "trees", "table")
+MODELS = "lanes", "lanes", "forked_lanes"
 ENDINGS = {"pass": 8, "frail": 4, "exit": 1, "abort": 1, "known": 2, "worse": 1}
 ENVIRONMENT = {"PATH": "/usr/bin", "LANG": "C"}
 WAIVED = "parity differs"
@@ -51,12 +52,12 @@ class Test:
         return {"before": before, "args": words, "after": after}
 
 
-def tests_of(salt: int, count: int, blocks: int) -> list[Test]:
+def tests_of(salt: int, count: int, blocks: int, has_model: bool) -> list[Test]:
     """The first has the flaw, if the program has."""
     rng, tests = random.Random(salt), []
     for index in range(count):
-        way = rng.choice(rng.choice([COMMANDS, COMMANDS, BENCHES]))
-        length = rng.choice([2, blocks // 2, blocks, blocks]) // (1 if way in (*COMMANDS, "steps") else 16) + 1
+        way = rng.choice(rng.choice([COMMANDS, COMMANDS, BENCHES] + [MODELS] * 3 * has_model))
+        length = rng.choice([2, blocks // 2, blocks, blocks]) // (1 if way in (*COMMANDS, *MODELS, "steps") else 16) + 1
         ending = rng.choices(list(ENDINGS), list(ENDINGS.values()))[0] if index else "frail"
         tests.append(Test(way, index, rng.randrange(1, 2**31), length, ending))
     return tests
@@ -66,18 +67,29 @@ def _hashes(folder: Path) -> dict[str, str]:
     return {str(f.relative_to(folder)): hashlib.sha256(f.read_bytes()).hexdigest() for f in folder.rglob("*") if f.is_file()}
 
 
+def _build_model(compiler: str, folder: Path) -> str:
+    """Returns the flags that link lanes.sv into a bench."""
+    objects, design = folder / f"obj_{Path(compiler).name}", Path(__file__).with_name("lanes.sv")
+    shell(f"verilator --cc -Wno-lint --Mdir {objects} --top-module lanes {design}")
+    shell(f"make -s -j3 -C {objects} -f Vlanes.mk CXX={compiler} Vlanes__ALL.a verilated.o verilated_threads.o verilated_dpi.o")
+    include = subprocess.check_output(["verilator", "--getenv", "VERILATOR_ROOT"], text=True).strip() + "/include"
+    return f"-DRTL -I{objects} -I{include} -I{include}/vltstd {objects}/Vlanes__ALL.a {objects}/verilated*.o"
+
+
 class Linux:
     """Builds the programs, writes the lists, and records once what each test does with no Tine at all."""
 
-    def __init__(self, folder: Path, recorder: Any) -> None:
-        self.folder, self._recorder = folder, recorder
+    def __init__(self, folder: Path, recorder: Any, has_model: bool) -> None:
+        self.folder, self._recorder, self._has_model = folder, recorder, has_model
         self._locks: dict[tuple[int, int, int], threading.Lock] = {}
         self.chores, here = folder / "chores", Path(__file__).parent
         folder.mkdir()
         builds = [f"g++ -O2 -std=c++20 {here}/chores.cc -o {self.chores}"]
+        compilers = "g++", f"{BUILD}/bin/tine-c++"
+        plain_model, model = (_build_model(compiler, folder) if has_model else "" for compiler in compilers)
         for flaw in 0, 1:
             flags = f"-O2 -std=c++20 -ffp-contract=off -DFLAW={flaw} {here}/shapes.cc"
-            builds += [f"g++ {flags} -o {folder}/plain{flaw}", f"{BUILD}/bin/tine-c++ {flags} -o {self.bench(flaw)}"]
+            builds += [f"g++ {flags} {plain_model} -o {folder}/plain{flaw}", f"{compilers[1]} {flags} {model} -o {self.bench(flaw)}"]
         shell(" & ".join(builds) + "; wait")
         programs = [str(self.chores), "/bin/sh", *(f"/usr/bin/{tool}" for tool in TOOLS)]
         libraries = re.findall(r"(/\S+) \(0x", subprocess.check_output(["ldd", *programs], text=True))
@@ -88,7 +100,7 @@ class Linux:
 
     def suite(self, salt: int, count: int, blocks: int, flaw: int) -> tuple[str, list[Test]]:
         """Its key, which is also the folder of its list."""
-        key, tests = f"{salt}-{count}-{blocks}-{flaw}", tests_of(salt, count, blocks)
+        key, tests = f"{salt}-{count}-{blocks}-{flaw}", tests_of(salt, count, blocks, self._has_model)
         with self._locks.setdefault((salt, count, blocks), threading.Lock()):
             if not (self.folder / key).exists():
                 self._write_list(self.folder / key, tests, flaw)

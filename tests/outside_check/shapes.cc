@@ -18,6 +18,9 @@
 #include <vector>
 
 #include "chain.h"
+#ifdef RTL
+#include "lanes.h"
+#endif
 
 namespace {
 
@@ -116,6 +119,18 @@ class Shapes {
   std::vector<u64> now_, next_;
 };
 
+#ifdef RTL
+// With forks, the model passes from the parent to a child and back in each block.
+void RunLanes(Chain& chain) {
+  Lanes lanes;
+  chain.Run([&](u64 link) {
+    if (chain.way() == "forked_lanes") Each(1, [&](u64) { link = lanes.Run(link, 20'000); });
+    return lanes.Run(link, 80'000);
+  });
+  lanes.End();
+}
+#endif
+
 void WriteCoverage(u64 key) {
   std::ofstream file("coverage.dat");
   file << "# SystemC::Coverage-3\n";
@@ -131,6 +146,9 @@ int main(int argc, char** argv) {
   Chain chain(argc, argv);
   std::ifstream program("program.hex");
   for (u64 word = 0; program >> std::hex >> word;) chain.Stir(word);
+#ifdef RTL
+  if (chain.way().ends_with("lanes")) return RunLanes(chain), chain.End(FLAW);
+#endif
   Shapes shapes;
   Memory memory;
   chain.Run([&](u64 link) {

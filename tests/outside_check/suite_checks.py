@@ -11,6 +11,7 @@ from history import History, answer, differences, is_answer, json_lines, status,
 Event = dict[str, Any]
 Trials = Iterator[tuple[Event, Any]]
 COMMANDS, FORKING = ("threads", "files", "processes", "pipeline"), ("trees", "table")
+MODELS = "lanes", "forked_lanes"
 CHECKS: dict[int, Callable[[History], Trials]] = {}
 LATE = {144, 145, 146, 155}
 
@@ -114,7 +115,7 @@ def transients_hold_nothing(h: History) -> Trials:
 def transients_change_no_answer(h: History) -> Trials:
     runs = Runs(h)
     met = {run for run, e in runs.ends.items() if any(f.get("transients") for f in h.faults_during(runs.made[run]["start"], e["end"]))}
-    yield from as_on_linux(h, (*COMMANDS, *FORKING, "steps"), lambda run, _: run in met)
+    yield from as_on_linux(h, (*COMMANDS, *FORKING, *MODELS, "steps"), lambda run, _: run in met)
     yield from transients_hold_nothing(h)
 
 
@@ -254,6 +255,12 @@ def forks_with_no_list(h: History) -> Trials:
 def forks_give_what_plain_loops_do(h: History) -> Trials:
     yield from as_on_linux(h, FORKING)
     yield from forks_with_no_list(h)
+
+
+@promise(160)
+def skipping_changes_no_signal(h: History) -> Trials:
+    """P140's check compares the cycles in which they skipped."""
+    return as_on_linux(h, MODELS)
 
 
 @promise(152)

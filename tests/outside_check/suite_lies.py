@@ -53,6 +53,7 @@ LIES: dict[Any, tuple[int, Lie]] = {
     checks.suites_have_one_answer: (150, result(output_hash="0")),
     checks.forks_give_what_plain_loops_do: (151, files("/sim.log")),
     checks.forks_with_no_list: (151, text("block 1 ", "block 1 1")),
+    checks.skipping_changes_no_signal: (160, files("/sim.log")),
     checks.running_tests_are_read_truly: (152, text("block 0", "block 0 0\nblock 0")),
     checks.shown_text_is_kept: (157, lambda e: e.update(stdout=e["stdout"] + "more")),
     checks.cancels_hold: (153, other_reply_to_a_cancel),
