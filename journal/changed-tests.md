@@ -1006,11 +1006,12 @@ With [running tests that can be read](live-tests.md):
 
 A second reader found each as strict, after narrowing the first to the list's own tests. The JUnit report's test of memory and the outside judge's P44, above, have had a second reader too.
 
-## The outside judge, and the files of an unfinished test
+## The outside judge, and what an aborted run keeps
 
 | Test | Change |
 |---|---|
 | The outside judge's P83, for lists | It demanded that an unfinished test leave no file, which was the rule before [a stopped test kept what it had flushed](../docs/running-tests.md#what-a-stopped-test-leaves). Seed 21001 failed on that. Each file of such a test must now be a start of the file that the model works out, byte for byte, and any other name still fails. Ended tests are judged as before |
+| The outside judge's P83, for a conflict | Seed 21015 cancelled two jobs just after their conflicting join. The judge expected that child to pass with its text, though a whole run has it fail with none. Once the steps show that join, the child must now be just as in a whole run. Until then it is judged as before |
 | The outside judge's P96 | It reads each test's seed from its text. It passes over an unfinished test whose text is empty, which had no text at all before |
 
-The new rule caught a false `sim.log` from `doctor.py`, and texts with a wrong digit, a repeated line or a missing line, and a file of another name. No fault, seed or limit changed.
+The rule for lists caught a false `sim.log` from `doctor.py`, and texts with a wrong digit, a repeated line or a missing line, and a file of another name. The rule for a conflict caught that child shown as passed, with its text, or left out. No fault, seed or limit changed.
