@@ -337,3 +337,51 @@ Seven were caught, by P147 to P150 and P152 to P154. **The one for P156 was miss
 In 7100947 and 7101350 a job "was aborted needlessly" after etcd went back, as at b6a6a58f; they were not traced further. All 400 seeds of `seven` from 7200000 passed. `further` was stopped after 25 seeds from 7300000, which passed.
 
 **Not run:** `make promises`, the other sweeps, the sanitizers and the fuzzers.
+
+## Before release 0.7.0, at 9da19a46
+
+A checker who wrote none of Tine made each run once, on a host of 32 cores with a load of 35 to 185. The runs aimed at what had changed since 1fe32105: saved text of running tests, kept memory, holes in a node's heap and skipping.
+They also covered the families of faults that the last runs had left out. **No answer was wrong, no acknowledged run was lost, and no job was late.** Four runs failed a check, as the next section explains.
+
+| Seed | `make promises`, with | Faults | Jobs | Verdict |
+|---|---|---|---|---|
+| 21101 | `--faults 100 --jobs 300 --clients 4` | 109 | 638 | All held. The slowest repair took 14 s |
+| 21102 | `--faults 1 --jobs 10 --memory 128M --nodes 5 --clients 1 --only remaking` | 6 | 67 | All held |
+| 21103 | `--kinds rounds --memory 128M --nodes 5 --clients 3 --jobs 6 --faults 50 --only kill,kill_lead,pause_lead,cut_off_lead` | 50 | 6 | All held |
+
+`RICH` stands for `--slots 2 --memory 768M --lists --rich`. The counts of runs leave out the suites.
+
+| Seed | The recorder, with | Faults; commands; runs | Verdict |
+|---|---|---|---|
+| 21001 | `--nodes 5 --seconds 300 --suites 2 --transient 3 --memory 512M --lists --faults suites,transients,lists` | 15; 5,481; 400 | **P83 failed**, and the judge was wrong. Judged again, all held |
+| 21002 | `--nodes 5 --seconds 240 --suites 1 --memory 512M --writers 1 --short-audit`, and the four faults that set back, abort, cancel and preempt amid a suite | 9; 1,678; 56 | All held, including P157, which seed 9706 had broken |
+| 21003 | `--nodes 5 --seconds 200 --faults engine,spill,leads,two_empty_disks --medley --nested --memory 128M --writers 2` | 26; 3,012; 212 | All held |
+| 21004 | `--nodes 6 --seconds 240 --real-disks --faults power,dry,nights,full,crowding --nights --writers 1` | 13; 2,053; 142 | **P41 failed** in 1 trial of 232, by B123 |
+| 21005 | `--nodes 4 --seconds 200 RICH --faults sharing,lists --outsiders --backups --probes --files-go --writers 1` | 16; 2,717; 98 | **P41 failed** in 1 trial of 215, by A4 |
+| 21006 | `--nodes 6 --racks 3 --seconds 200 --faults racks,repairs,extremes --memory 1G --wide --owning --writers 2` | 25; 2,911; 226 | All held |
+| 21007 | `--nodes 6 --seconds 300 --faults admin,stale,wandering --noise --writers 2` | 43; 2,496; 203 | All held |
+| 21008 | `--nodes 5 --seconds 300 --faults removals,missed_rm,purges,rivals,waits,census --writers 2` | 14; 2,855; 247 | All held |
+| 21009 | `--nodes 5 --seconds 200 --site-etcd 3 --faults site,errors,clocks --retain --weights --writers 2` | 17; 2,097; 156 | All held |
+| 21010 | `--nodes 5 --seconds 240 --suites 1 --rtl --transient 2 --memory 512M --writers 1 --faults suites,transients` | 12; 2,191; 59 | All held |
+| 21013 | `--nodes 12 --seconds 240 --suites 1 --rtl --memory 512M --writers 1 --faults seven,seats,queue --short-audit` | 29; 1,966; 74 | All held |
+| 21015 | `--nodes 5 --seconds 200 RICH --faults upgrades --earlier OLD --nights --writers 2`, where `OLD` is 0.6.0 | 23; 3,769; 278 | **P83 failed**, and the judge was wrong. Judged again, all held. Every node went up and back twice |
+| 21016 | `--nodes 6 --seconds 300 --suites 2 --rtl --lists --transient 2 --memory 256M --slots 2 --real-disks --writers 1 --faults suites,power,disks,severe --short-audit` | 15; 2,947; 110 | All held |
+
+A run draws its faults from the families that are named, so it need not have met each of them. `home.py 21014 90` cut the power 16 times without a cluster, and all 2,643 trials held. All 2,563 trials of `second_user.py` held.
+
+### The four failures
+
+- In 21001, two unfinished tests of a cancelled list had left files. The judge still had the old rule that they leave none. The files were true starts of the model's, which is [what it now demands](changed-tests.md#the-outside-judge-and-what-an-aborted-run-keeps).
+- In 21015, two jobs were cancelled just after the join that conflicts. That child was shown as failed and with no text, as it is in a whole run. The judge had expected it to pass.
+- In 21004, a run with 96 files was acknowledged in parts on six nodes, and only one of them could give all of it when it was cut off from the rest. That is [B123](bugs/B123-a-large-run-needs-several-holders.md). The run was fetched whole with two disks gone for good.
+- In 21005, a run's passing tests had had their files let go. One of its three holders lacked the program, so it could not have them made again while it was cut off. That is [A4](bugs/A4-expired-files-need-a-rerun.md). With the other nodes back, the run was fetched whole.
+
+In the last two the command exited with 4 and named the nodes that it needed. P41's check counts a copy only if one node gives the whole run alone, and it was left that strict.
+
+### Skipping, under faults
+
+No record had had a Verilated model. With `--rtl`, half of a suite's tests drive one that skips by default, and are compared with its g++ build. Some pass the model to a child and back in each block.
+The number of cycles in which it skipped must be the same on every run. In 21010 and 21013 such tests went on from a checkpoint 11 times.
+
+To show that this check can fail, `kNothingIsExposed` of [planted.cpp](../tests/skipping/planted.cpp) was linked into the bench, with `--nodes 3 --seconds 25 --suites 1 --rtl --faults kill`.
+With seed 21011, Tine's own audit aborted both suites and named the chunk, so only P155 failed. With seed 21012 and the audit put off, P160 failed in 10 trials of 10, and P152 and P153 failed too. It also caught `doctor.py`'s lie.
