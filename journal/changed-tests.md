@@ -972,6 +972,10 @@ A second reader found the first two changes as strict as before. **The third was
 The test now also writes the report to a pipe, and after each MiB demands that its writer holds less than half of it; it holds about 4 MiB.
 The same reader found the changes to the page's offered commands, to `terminal.py` and to the refusals of `debug` right, and no weaker.
 
+## `--system` has more of `/etc`
+
+`test_system_has_usr_without_local_and_little_of_etc` allows `java*`, `os-release` and `services` too, since Java does not start without its settings. It now asks for exactly the allowed names that the host has, where it took any subset.
+
 ## The runtime calls a model's chunks
 
 None is a fault test. See [skipping.md](skipping.md).
@@ -988,6 +992,21 @@ With [running tests that can be read](live-tests.md):
 |---|---|
 | `test_an_ended_tests_text_can_be_read_while_others_run` expects the running test's text, in place of the refusal "has not ended" | That is the new behaviour. The refusal of a test that does not exist is as it was |
 | `test_only_commands_that_work_in_any_terminal_are_offered` expects `debug` for a failed test while its run goes on, and `debug`, `cancel` and `logs --follow` for a running one, where it expected nothing | Those now work. Each is still pasted and must succeed; the running test's are tried on a second run, since the cancel ends it |
+
+## The manual in plain sentences
+
+No test changed. A second reader compared the contract, the README, `operations.md` and the changelog with their text at 9da19a466, sentence by sentence.
+No promise was weakened, and no upgrade step was lost: those from 0.1.0 moved to the changelog. Each known issue's former text is on its page, word for word. Five passages said less than before, and were mended:
+
+| Where | What had been lost |
+|---|---|
+| Rule 6 of the contract | The exception for containers that swap their elements read like an example of the error |
+| The README's limits | That the runs which bugs had lost were *acknowledged* |
+| H19's line | That the node which `remove --force` gives up may have a run's last copy |
+| H108's line | That it also holds with a site's etcd, and that `recover` aborts the running jobs |
+| H191's line | That `etcd/` may be removed only while the other members have a quorum |
+
+The one-line known issues leave out the lesser halves of H127, H187, H189, K47, K67, A52 and A56. The README says that each page has the details.
 
 ## What a replay of one task may leave out
 
@@ -1015,3 +1034,13 @@ A second reader found each as strict, after narrowing the first to the list's ow
 | The outside judge's P96 | It reads each test's seed from its text. It passes over an unfinished test whose text is empty, which had no text at all before |
 
 The rule for lists caught a false `sim.log` from `doctor.py`, and texts with a wrong digit, a repeated line or a missing line, and a file of another name. The rule for a conflict caught that child shown as passed, with its text, or left out. No fault, seed or limit changed.
+
+## A submission that meets a restore
+
+[H2150](bugs/H2150-the-simulator-blames-a-submission-that-meets-a-restore.md) has the traces.
+
+| Change | Why |
+|---|---|
+| Simulator: an abort is excused if a new era began after the run's first entry in etcd, where it was after `Submit` had returned | A run is in flight from its first entry. Its client may be told only once it has been given up, and the judge then saw no change of era |
+| It is also excused if the run was given up as it was accepted, its client had begun in an earlier era, and the census said that runs may have been lost | Rule 19 demands that abort. Without any one of the three, it is still a breach. Both excuses still need a restore or `recover` |
+| `Restart.AProposalThatWasNeverNeededIsFreedThoughItsNodeIsCutOffFromARestartedHolder` is no longer disabled | NSI1 is fixed. Its body is the same |

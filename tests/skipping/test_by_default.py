@@ -2,6 +2,7 @@
 
 import random
 import re
+import struct
 from pathlib import Path
 
 import pytest
@@ -72,6 +73,24 @@ def test_a_call_may_evaluate_another_model_or_throw_and_leaks_nothing(tine, both
     assert shares[2] > 50 and text.endswith(", 0 more blocks\n") and ("caught" in text) == (phase == "throws"), (shares, text)
 
 
+@pytest.mark.parametrize("clearing", ["marks = '{default: 0};", "marks[last] = 0; last = place;"])
+def test_an_array_that_is_cleared_and_set_again_lets_its_readers_sleep(tine, tmp_path, clearing):
+    terms = " + ".join(f"(marks[{i}] + place) * (marks[{127 - i}] ^ {i})" for i in range(128))
+    model = Model("verilator", tmp_path, f"""
+      module tb(input clk, asks, input [15:0] enables, input [31:0] data, output logic [31:0] total);
+        import "DPI-C" function int ask_bench(string text);
+        wire [6:0] place = enables[6:0] ^ enables[15:9];
+        logic [6:0] last;
+        logic [7:0] marks [128];
+        always @(posedge clk) begin {clearing} marks[place] = 1; total <= {terms}; end
+      endmodule""", "--unroll-count", "128")
+    bench = model.compile(BENCH, "bench.o")
+    both = [model.link(flag[1:], model.compile("model.cpp", "model.o", "-O1", flag), bench)
+            for flag in ("-ftine-skip", "-fno-tine-skip")]
+    shares, _ = shares_skipping(tine, both, 1, "idle:2000", "idle:5000")
+    assert shares[1] > 90, shares
+
+
 def test_at_a_time_one_up_in_gdb_reaches_the_bench(tine, both):
     run = tine.run(both[0], "--", 1, "idle:2000").result["run"]
     look = ["print (bool) __tine_skip_is_on", "up", "print level"]
@@ -85,3 +104,30 @@ def test_only_a_large_model_is_cut_or_gets_a_note(tmp_path, stages, note):
     for flags, said in ([], ""), (["-DVM_COVERAGE=1"], note):
         done = call(COMPILER, "-O1", *flags, *model.flags, "-S", "-emit-llvm", "obj_dir/Vtb.cpp", "-o", "-", cwd=tmp_path)
         assert (done.stderr, "__tine_skip_begin" in done.stdout) == (said, bool(note) and not flags)
+
+
+@pytest.mark.parametrize("signals", [900, 1100])
+def test_a_file_that_is_compiled_alone_knows_the_size_of_its_model(tmp_path, signals):
+    """Under Verilator 5.006, most files of logic do not include the table of modules."""
+    steps = "".join(f"logic [7:0] r{i}; always @(posedge clk) r{i} <= r{i} + r{i - 1};\n" for i in range(1, signals))
+    ports = "input clk, input [7:0] r0, output [7:0] out"
+    model = Model("verilator", tmp_path, f"module tb({ports}); {steps} assign out = r{signals - 1}; endmodule")
+    source = next(one for one in (tmp_path / "obj_dir").glob("*.cpp") if re.search(r"void \w+_nba_sequent_.*{", one.read_text()))
+    assert "Vtb__Syms.h" not in source.read_text()
+    text = call(COMPILER, "-O1", *model.flags, "-S", "-emit-llvm", source, "-o", "-", cwd=tmp_path).stdout
+    assert ("__tine_skip_is_on" in text) == (signals > 1000)
+
+
+@pytest.mark.parametrize("verilator", VERILATORS)
+def test_tracing_an_array_does_not_expose_it(tmp_path, verilator):
+    model = Model(verilator, tmp_path, """
+      module tb(input clk, input [2:0] place, output [31:0] out);
+        logic [31:0] words [8];
+        always @(posedge clk) words[place] <= out + 1;
+        assign out = words[~place];
+      endmodule""", "--trace")
+    (tmp_path / "tracing.cpp").write_text("".join(f'#include "{one.name}"\n' for one in tmp_path.glob("obj_dir/*Trace__0*.cpp")))
+    model.compile("tracing.cpp", "tracing.o")
+    call("llvm-objcopy-19", "-O", "binary", "--only-section=.tine.exposed", "tracing.o", "list", cwd=tmp_path)
+    assert "words" in (tmp_path / "obj_dir/Vtb__Trace__0.cpp").read_text()
+    assert sum(end - begin for _, begin, end in struct.iter_unpack("<3Q", (tmp_path / "list").read_bytes())) < 32
