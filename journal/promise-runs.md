@@ -366,6 +366,7 @@ They also covered the families of faults that the last runs had left out. **No a
 | 21013 | `--nodes 12 --seconds 240 --suites 1 --rtl --memory 512M --writers 1 --faults seven,seats,queue --short-audit` | 29; 1,966; 74 | All held |
 | 21015 | `--nodes 5 --seconds 200 RICH --faults upgrades --earlier OLD --nights --writers 2`, where `OLD` is 0.6.0 | 23; 3,769; 278 | **P83 failed**, and the judge was wrong. Judged again, all held. Every node went up and back twice |
 | 21016 | `--nodes 6 --seconds 300 --suites 2 --rtl --lists --transient 2 --memory 256M --slots 2 --real-disks --writers 1 --faults suites,power,disks,severe --short-audit` | 15; 2,947; 110 | All held |
+| 21017 | `--nodes 4 --seconds 45 --suites 1 --rtl --memory 512M --writers 1 --faults kill_amid_a_suite,restart_amid_a_suite --short-audit` | 3; 340; 19 | All held. It tried the model's bench after that was moved to a file of its own |
 
 A run draws its faults from the families that are named, so it need not have met each of them. `home.py 21014 90` cut the power 16 times without a cluster, and all 2,643 trials held. All 2,563 trials of `second_user.py` held.
 

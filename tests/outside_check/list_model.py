@@ -229,7 +229,8 @@ def is_true_start(test: Test, text: str, name: str, sha256: str) -> bool:
     seed, times, links = course(test, text)
     files = contents(test, seed, times, links)
     if "chatty" in test.traits:
-        files["chatter"] = "".join(line for link in [test.key + seed, *links[: None if test.way in ENDLESS else -1]] for line in chatter(link))
+        starts = [test.key + seed, *(links if test.way in ENDLESS else links[:-1])]
+        files["chatter"] = "".join(line for start in starts for line in chatter(start))
     digest = hashlib.sha256()
     for letter in files.get(name, ""):
         if digest.hexdigest() == sha256:

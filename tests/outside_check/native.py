@@ -17,7 +17,7 @@ from farm import BUILD, shell
 
 TOOLS = "sh awk cat gzip make mkdir mv rm seq sha256sum sort tee".split()
 COMMANDS, BENCHES = ("threads", "files", "processes", "pipeline"), ("steps", "steps", "trees", "table")
-MODELS = "lanes", "lanes", "forked_lanes"
+MODELS: tuple[str, ...] = "lanes", "lanes", "forked_lanes"
 ENDINGS = {"pass": 8, "frail": 4, "exit": 1, "abort": 1, "known": 2, "worse": 1}
 ENVIRONMENT = {"PATH": "/usr/bin", "LANG": "C"}
 WAIVED = "parity differs"
@@ -56,7 +56,7 @@ def tests_of(salt: int, count: int, blocks: int, has_model: bool) -> list[Test]:
     """The first has the flaw, if the program has."""
     rng, tests = random.Random(salt), []
     for index in range(count):
-        way = rng.choice(rng.choice([COMMANDS, COMMANDS, BENCHES] + [MODELS] * 3 * has_model))
+        way = rng.choice(rng.choice([COMMANDS, COMMANDS, BENCHES, *[MODELS] * 3 * has_model]))
         length = rng.choice([2, blocks // 2, blocks, blocks]) // (1 if way in (*COMMANDS, *MODELS, "steps") else 16) + 1
         ending = rng.choices(list(ENDINGS), list(ENDINGS.values()))[0] if index else "frail"
         tests.append(Test(way, index, rng.randrange(1, 2**31), length, ending))
@@ -73,7 +73,8 @@ def _build_model(compiler: str, folder: Path) -> str:
     shell(f"verilator --cc -Wno-lint --Mdir {objects} --top-module lanes {design}")
     shell(f"make -s -j3 -C {objects} -f Vlanes.mk CXX={compiler} Vlanes__ALL.a verilated.o verilated_threads.o verilated_dpi.o")
     include = subprocess.check_output(["verilator", "--getenv", "VERILATOR_ROOT"], text=True).strip() + "/include"
-    return f"-DRTL -I{objects} -I{include} -I{include}/vltstd {objects}/Vlanes__ALL.a {objects}/verilated*.o"
+    inputs = f"{design.with_suffix('.cpp')} {objects}/Vlanes__ALL.a {objects}/verilated*.o"
+    return f"-DRTL -I{objects} -I{include} -I{include}/vltstd {inputs}"
 
 
 class Linux:

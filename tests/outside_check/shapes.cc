@@ -18,9 +18,8 @@
 #include <vector>
 
 #include "chain.h"
-#ifdef RTL
-#include "lanes.h"
-#endif
+
+void RunLanes(Chain& chain);  // In lanes.cpp.
 
 namespace {
 
@@ -118,18 +117,6 @@ class Shapes {
   Tally tally_;
   std::vector<u64> now_, next_;
 };
-
-#ifdef RTL
-// With forks, the model passes from the parent to a child and back in each block.
-void RunLanes(Chain& chain) {
-  Lanes lanes;
-  chain.Run([&](u64 link) {
-    if (chain.way() == "forked_lanes") Each(1, [&](u64) { link = lanes.Run(link, 20'000); });
-    return lanes.Run(link, 80'000);
-  });
-  lanes.End();
-}
-#endif
 
 void WriteCoverage(u64 key) {
   std::ofstream file("coverage.dat");

@@ -1,5 +1,8 @@
 // Drives lanes.sv for shapes.cc. It is mostly idle and sometimes busy, so the model starts and stops skipping.
-#pragma once
+#if __has_include(<tine/tine.h>)
+#include <tine/tine.h>
+#define FORKS 1
+#endif
 
 #include <fstream>
 
@@ -40,3 +43,19 @@ class Lanes {
   Vlanes model_;
   u64 runs_ = 0, skipping_cycles_ = 0;
 };
+
+// With forks, the model passes from the parent to a child and back in each block.
+void RunLanes(Chain& chain) {
+  Lanes lanes;
+  chain.Run([&](u64 link) {
+    if (chain.way() == "forked_lanes") {
+#ifdef FORKS
+      tine::parallel_for(1, [&](u64) { link = lanes.Run(link, 20'000); });
+#else
+      link = lanes.Run(link, 20'000);
+#endif
+    }
+    return lanes.Run(link, 80'000);
+  });
+  lanes.End();
+}
