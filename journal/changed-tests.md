@@ -976,6 +976,17 @@ The same reader found the changes to the page's offered commands, to `terminal.p
 
 `test_system_has_usr_without_local_and_little_of_etc` allows `java*`, `os-release` and `services` too, since Java does not start without its settings. It now asks for exactly the allowed names that the host has, where it took any subset.
 
+A second reader found it stricter: a name that is missing now fails it, and each added name is in the manual. The same reader found these no weaker than at 9da19a466:
+
+| Test | Change |
+|---|---|
+| `test_it_starts` in `test_night_benchmark.py` | It has one more script, and the same assertion |
+| `test_a_simulators_own_error_fails_each_seed_and_is_one_group` | It has more cases. The first three keep their files, images and assertions |
+| `observe` in `tests/releases/frozen.py` | It skips `peek` only for a run with no place, which is a list of commands. No older frozen run lacks one, and `expected.json` would show a lost `peek` |
+| The generator in `tests/skipping/random_chips.py` | Half of the seeds make other designs, with scratch arrays besides as many of the old parts. Every signal is still compared with the plain build |
+
+That reader's own cases, for [W2430](bugs/W2430-a-simulation-that-never-ran-passes.md), were only added to the lists of two tests.
+
 ## The runtime calls a model's chunks
 
 None is a fault test. See [skipping.md](skipping.md).
@@ -1024,3 +1035,23 @@ The one-line known issues leave out the lesser halves of H127, H187, H189, K47, 
 | `WholeNodes.RepairDoesNotWaitForTheLeaseOfASilentSteward` | Its body is a function, which a second test calls too. Its seeds and limits are the same |
 
 A second reader found each as strict, after narrowing the first to the list's own tests. The JUnit report's test of memory and the outside judge's P44, above, have had a second reader too.
+
+## The outside judge, and what an aborted run keeps
+
+| Test | Change |
+|---|---|
+| The outside judge's P83, for lists | It demanded that an unfinished test leave no file, which was the rule before [a stopped test kept what it had flushed](../docs/running-tests.md#what-a-stopped-test-leaves). Seed 21001 failed on that. Each file of such a test must now be a start of the file that the model works out, byte for byte, and any other name still fails. Ended tests are judged as before |
+| The outside judge's P83, for a conflict | Seed 21015 cancelled two jobs just after their conflicting join. The judge expected that child to pass with its text, though a whole run has it fail with none. Once the steps show that join, the child must now be just as in a whole run. Until then it is judged as before |
+| The outside judge's P96 | It reads each test's seed from its text. It passes over an unfinished test whose text is empty, which had no text at all before |
+
+The rule for lists caught a false `sim.log` from `doctor.py`, and texts with a wrong digit, a repeated line or a missing line, and a file of another name. The rule for a conflict caught that child shown as passed, with its text, or left out. No fault, seed or limit changed.
+
+## A submission that meets a restore
+
+[H2150](bugs/H2150-the-simulator-blames-a-submission-that-meets-a-restore.md) has the traces.
+
+| Change | Why |
+|---|---|
+| Simulator: an abort is excused if a new era began after the run's first entry in etcd, where it was after `Submit` had returned | A run is in flight from its first entry. Its client may be told only once it has been given up, and the judge then saw no change of era |
+| It is also excused if the run was given up as it was accepted, its client had begun in an earlier era, and the census said that runs may have been lost | Rule 19 demands that abort. Without any one of the three, it is still a breach. Both excuses still need a restore or `recover` |
+| `Restart.AProposalThatWasNeverNeededIsFreedThoughItsNodeIsCutOffFromARestartedHolder` is no longer disabled | NSI1 is fixed. Its body is the same |

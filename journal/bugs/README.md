@@ -8,6 +8,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 *A limit* is something that no rule can remove; [limits.md](../../docs/limits.md#what-tine-cannot-rule-out) lists those.
 `scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages. An open bug's **Known issue** is
 the one short sentence that the README shows: what happens, and what to do. Any further detail follows it under **In full**.
+Its page also names the file of a test that is marked `xfail`, with a reason that begins with the bug's id. `tests/structure/test_open_bugs.py` checks that.
 
 | Id | What happened | Status |
 |---|---|---|
@@ -210,6 +211,9 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [W2201](W2201-cocotb-without-a-summary-passes.md) | Cocotb passes when it prints no summary, and GHDL when it is stopped in a loop | fixed |
 | [W2202](W2202-linger-does-not-reset.md) | A command's aborted connection looks as if it had ended well | fixed |
 | [W2400](W2400-a-binary-receipt-breaks-scripts.md) | A script that read every file of an `--out` folder as text stopped at the receipt | fixed |
+| [W2430](W2430-a-simulation-that-never-ran-passes.md) | A command passes although its simulator said that it could not simulate | fixed |
+| [W2431](W2431-a-script-that-times-itself.md) | A script of many short programs can overrun a limit that it checks itself | a limit |
+| [W2432](W2432-after-repeats-the-times-of-before.md) | `after` can run a module as `before` had written it | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -243,6 +247,7 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [S460](S460-a-revoked-users-excerpt-went-on.md) | A revoked user's excerpt went on running | fixed |
 | [S2250](S2250-large-models-hardly-skip-under-debians-verilator.md) | Under Verilator 5.006, most of a large model did not skip | fixed |
 | [S2251](S2251-a-scratch-array-keeps-its-readers-awake.md) | An array that was cleared and then set kept all its readers awake | fixed |
+| [S2252](S2252-tracing-exposes-every-array.md) | With `--trace`, a model could be slower than its ordinary build | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -345,6 +350,8 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [H945](H945-repair-waits-for-a-round.md) | Repair of a new run waits for the index's next round | fixed |
 | [H947](H947-recover-waits-for-its-own-witnesses.md) | On three nodes, `recover` from an empty disk waits 90 s and fails | fixed |
 | [H963](H963-a-job-is-blamed-for-the-holes-of-others.md) | A job that fits alone was aborted for the holes that others had left in the heap | fixed |
+| [H2150](H2150-the-simulator-blames-a-submission-that-meets-a-restore.md) | A job that is being submitted while etcd is restored is "aborted needlessly" | dismissed |
+| [H2151](H2151-a-slow-accountant-collects-a-backlog.md) | A slow accountant collects a backlog, which outlasts the overload | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -680,7 +687,7 @@ the one short sentence that the README shows: what happens, and what to do. Any 
 | [NRJ1](NRJ1-debug-at-a-step-of-a-list.md) | `debug --step` fails on a run of a list | fixed |
 | [NRK1](NRK1-idle-nodes-leave-before-others-have-saved.md) | Idle nodes leave before the others have saved their tasks | open |
 | [NSH1](NSH1-a-node-that-was-down-lacks-history.md) | A node that was down when a job ended lacks its history | fixed |
-| [NSI1](NSI1-a-cut-off-node-keeps-a-spare-copy.md) | A node that is cut off for good keeps a spare copy, and blames its disk | open |
+| [NSI1](NSI1-a-cut-off-node-keeps-a-spare-copy.md) | A node that is cut off for good keeps a spare copy, and blames its disk | fixed |
 | [NSJ1](NSJ1-one-holder-lacks-a-runs-other-packs.md) | "acknowledged on" named nodes that lacked some of the run | fixed |
 | [NSL1](NSL1-a-function-is-taken-for-verilators.md) | A user's function is taken for Verilator's, and loses its test for null | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |

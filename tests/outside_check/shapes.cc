@@ -19,6 +19,8 @@
 
 #include "chain.h"
 
+void RunLanes(Chain& chain);  // In lanes.cpp.
+
 namespace {
 
 struct Tally {
@@ -131,6 +133,9 @@ int main(int argc, char** argv) {
   Chain chain(argc, argv);
   std::ifstream program("program.hex");
   for (u64 word = 0; program >> std::hex >> word;) chain.Stir(word);
+#ifdef RTL
+  if (chain.way().ends_with("lanes")) return RunLanes(chain), chain.End(FLAW);
+#endif
   Shapes shapes;
   Memory memory;
   chain.Run([&](u64 link) {
