@@ -90,14 +90,46 @@ They are processor times over the ordinary build's, of runs of 5 to 9 s that sha
 | Letting every chunk sleep that can | VeeR 1.16, C906 0.99 |
 | Calling the chunks in turn in place of the ordinary function | It builds a quarter faster, but a busy design stayed 1.02 to 1.10. Values that pass between chunks go through memory |
 
-The manual's figures for BlackParrot, Vortex and C906 are of builds from a few commits before the last, with nearly the same choice of sleepers. Building took 1.18 times as long for E906, in a pair run at once.
-With the near bases it took 1.22 for BlackParrot and 1.16 for Vortex. UVM was not timed: a model is cut only from 1,000 signals, and classes are never cut.
+After those changes, BlackParrot took 0.61 of the ordinary build's time, Vortex 0.60, C906 0.79, E906 0.84 and VeeR EL2 0.99. A generated design that is all busy took 0.91 to 0.99, and the night's SoC, which has under 1,000 signals, 1.00.
+Building took 1.18 times as long for E906, in a pair run at once. With the near bases it took 1.22 for BlackParrot and 1.16 for Vortex.
 
 **The base is the host's.** Tine's ordinary build of VeeR EL2 had measured 0.80 of g++ `-Os`, where the prototype had 0.51 for clang `-O2`. Run at once here, clang `-O2` takes 0.83 and Tine 0.87 to 0.88, with its start-up.
 So no flag, mark or tick is hiding a factor of 1.5. The 0.51 came from runs in turn on another, very busy host, and was not reproduced.
 
 **What is left.** On VeeR EL2, chunks took 60% of the time and the runtime 24%: about 11 cycles for each line compared, 16 for each run and 35 for each segment reached. Between 53% and 67% of the work must run with this grouping.
 Even one chunk for each statement would run about half of it, by the samples below. So such a design cannot reach 0.40 by this method. That would need a sleeper to be woken only by what it read on the path that it took, as a register with its enable low is not.
+
+## Large designs, and Verilator's own makefile
+
+OpenTitan and C910 were built only later, beside a generated chip in several styles. A runtime that printed each trial's counts showed which chunks stayed awake, and why. No wrong skip was found.
+Each figure below is a processor time over that of the build before the change. The two ran at once on one core, once. A dash means that it was not measured.
+
+| Change | OpenTitan | C910 | VeeR EL2 | The generated chip |
+|---|---|---|---|---|
+| [Each file of Verilator 5.006 sees the table of modules](bugs/S2250-large-models-hardly-skip-under-debians-verilator.md) | – | – | – | 0.77, and E906 0.63 |
+| [A scratch array is compared as a whole](bugs/S2251-a-scratch-array-keeps-its-readers-awake.md) | – | 0.87 | – | – |
+| A turn in which all sleeps saves no registers | 0.97 | 1.00 | 0.99 | 0.97 |
+| [Tracing only reads](bugs/S2252-tracing-exposes-every-array.md) | – | – | – | 0.85, with `--trace` |
+| A trial charges 120 for each turn | 1.00 | – | 1.00 | 0.94 where skipping had not paid, and else 0.98 |
+
+The first makes Verilator 5.006's files as later ones are. The second takes an array from one way of comparing to the other, which small arrays always had. The tracing functions take a constant reference and only dump it.
+The other two change no flag and no copy. Eight fresh generated designs agreed with the plain build on both Verilators after the first three changes, and four more after all five.
+Half of them had scratch arrays, and were also compiled file by file.
+
+| Not kept | OpenTitan | C910 | VeeR EL2 |
+|---|---|---|---|
+| Prefetching the next chunk's record, and this one's tables | 1.00 | 0.99 | 1.00 |
+| Prefetching the next chunk's code too | 1.00 | 0.98 | 1.00 |
+| Charging 20 for a line and 30 for comparing, in place of 8 and 15 | 1.02 | 1.11 | 1.01 |
+| Charging 4 and 8, and 10 for a surprise in place of 20 | – | 1.00 | 0.97 |
+| Charging 60 for a run and for a surprise | – | 1.01 | 1.01 |
+
+**What is left there.** The runtime takes 40% of OpenTitan's time, a fifth of C910's and half of the generated chip's. It is spread over loads of lines, copies and chunks' records, and no prefetch hid them.
+A clock that is gated has segments of its own, often of one tiny chunk, and each costs a turn. Chunks that only wake themselves are about 2% or less of what runs in four real designs.
+With `--public-flat-rw`, a chip of 24 units had 847 lines to watch in each evaluation, and skipping never paid. With `<= #1` under `--timing` it did not pay either.
+
+**Building.** A file of logic is compiled twice, as the ordinary functions and as chunks, and its object is 2.1 to 2.3 times as large. In one file of C910, the pass itself took a tenth of the time.
+Small designs hide this behind Verilator's library and their other files. Nothing was tried against it, since dropping the ordinary functions makes a busy design slower.
 
 ## A profile
 
