@@ -351,6 +351,8 @@ Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
 // This node cannot ask the holders whether its copy is spare, so it names itself as a place to look. Repair asks them,
 // and relieves it once three are proved. The write also ends any proposal for that version, whose copy it keeps.
 Result<> Collector::LeaveToRepair(const StoredEntry& current, std::span<const FileRef> pins) {
+  const RunId run = current.entry.id;
+  if (left_in_vain_.contains(run)) return {};
   bool is_named = false;
   const StoredEntry after = TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
     is_named = entry.version == current.entry.version + 1;
@@ -363,7 +365,11 @@ Result<> Collector::LeaveToRepair(const StoredEntry& current, std::span<const Fi
   }));
   if (!is_named) return {};
   catalog_.AskForRepair();
-  TRY(catalog_.holdings.Review(after));  // So that its copy names it, and passes for no other node's.
+  // So that its copy names it, and passes for no other node's. That fails if it lacks files, or the disk is full.
+  left_in_vain_.insert(run);
+  TRY(catalog_.holdings.Review(after));
+  if (std::ranges::count(TRY(catalog_.holdings.Find(run)).entry.Keepers(), catalog_.peers.self()) > 0)
+    left_in_vain_.erase(run);
   return {};
 }
 

@@ -54,6 +54,7 @@ class Collector {
 
   // These belong to `thread_`.
   std::vector<RunId> unreviewed_;  // What is left of a full review.
+  std::set<RunId> left_in_vain_;   // To repair. Their copies stay until the holders can be asked.
   Deadline last_unpinned_;
   Deadline last_collected_;
   Deadline next_engine_review_;
