@@ -1045,6 +1045,7 @@ A second reader found each as strict, after narrowing the first to the list's ow
 | The outside judge's P96 | It reads each test's seed from its text. It passes over an unfinished test whose text is empty, which had no text at all before |
 
 The rule for lists caught a false `sim.log` from `doctor.py`, and texts with a wrong digit, a repeated line or a missing line, and a file of another name. The rule for a conflict caught that child shown as passed, with its text, or left out. No fault, seed or limit changed.
+A second reader read the three changes, without running them, and found that each still demands exact bytes or an exact verdict.
 
 ## A submission that meets a restore
 
@@ -1055,3 +1056,13 @@ The rule for lists caught a false `sim.log` from `doctor.py`, and texts with a w
 | Simulator: an abort is excused if a new era began after the run's first entry in etcd, where it was after `Submit` had returned | A run is in flight from its first entry. Its client may be told only once it has been given up, and the judge then saw no change of era |
 | It is also excused if the run was given up as it was accepted, its client had begun in an earlier era, and the census said that runs may have been lost | Rule 19 demands that abort. Without any one of the three, it is still a breach. Both excuses still need a restore or `recover` |
 | `Restart.AProposalThatWasNeverNeededIsFreedThoughItsNodeIsCutOffFromARestartedHolder` is no longer disabled | NSI1 is fixed. Its body is the same |
+
+A second reader found both excuses within what the manual allows, and the enabled test unchanged. With `TINE_FAULTS=etcd-restored`, from seed 8200000, which passes without them, the judge called each of three planted aborts needless:
+
+| A job is given up as it is accepted | First seeds that fail |
+|---|---|
+| If runs may have been lost, though its client began in this era | 8200007, 8200010, 8200015 |
+| If its client began in an earlier era, though no run can have been lost | 8200014, 8200030 |
+| One time in five | 8200003, 8200006, 8200007 |
+
+Two older excuses are wider than the manual's: once a disk has been damaged, or etcd has started over and forgotten a write to any run, each abort passes, except of the small jobs at the end. They were left as they are.
