@@ -205,6 +205,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A long file in one pass](long-files.md)
 - [Measurements up to 0.4.0](measurements.md)
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
+- [Separate machines, again: two processors, 200 GB, and 1,000 nodes under faults](farm-again.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
 - [The whole night](whole-night.md)
 - [A failed test's page](test-page.md)

@@ -54,7 +54,7 @@ Together they took the reproducer from 1.8, 1.8 and 1.5 messages a second for ea
 
 ## Measured
 
-[What a full cluster costs](../docs/scale.md#a-full-cluster), with the queue and without. In the simulator, an urgent job of 100 five-second tests ends after 6.0 to 6.6 s on 1,000 nodes of 16 slots with 900 jobs.
+[What a full cluster costs](night-at-scale.md#a-full-cluster), with the queue and without. In the simulator, an urgent job of 100 five-second tests ends after 6.0 to 6.6 s on 1,000 nodes of 16 slots with 900 jobs.
 That leaves out the upload of its program and the acknowledgement. On real nodes, `waiting_jobs_never_stop_talking` counts under one message a second for each job, from 16 to 18.
 
 ## What is left
