@@ -131,6 +131,20 @@ With `--public-flat-rw`, a chip of 24 units had 847 lines to watch in each evalu
 **Building.** A file of logic is compiled twice, as the ordinary functions and as chunks, and its object is 2.1 to 2.3 times as large. In one file of C910, the pass itself took a tenth of the time.
 Small designs hide this behind Verilator's library and their other files. Nothing was tried against it, since dropping the ordinary functions makes a busy design slower.
 
+### A second reading
+
+A tester read those five changes, and found no wrong skip and no crash. A new generator made designs of arrays: bits, wide words, structures and two dimensions, with one to three writers on several clocks,
+and with writes by DPI exports, `rootp` and delays. It is not in the repository.
+
+- 28 designs on Verilator 5.006 and 39 on 5.052 agreed with plain clang, in each signal but unpacked structures, after each of 8,000 evaluations, and in text. The 37 that were traced agreed in waveforms too.
+  Each was built with `-O1 -fno-tine-marks -ftine-skip`, and ran with an audit in every turn, twice with none, and at the default pace. Under 5.006, one or two files that lack the table of modules were compiled alone.
+- A planted bug was caught in ten designs of twelve. The other two exposed every signal, for the reason below.
+- One design with a class, a virtual interface and `--timing` was built by each Verilator's makefile with no option for skipping. It gave the plain build's text, and on 5.052 its waveform.
+- Under 5.006, files of logic compiled alone with `--hierarchical`, `--protect-ids`, `--lib-create`, an odd prefix, and a space in the path. Those were not run.
+
+**One limit is left.** When Verilator 5.006 splits the constructor of the table of modules, as it does with `--output-split-cfuncs 15`, `Vtb__Syms__1.cpp` stores pointers to modules outside a constructor.
+Every signal then counts as exposed, with no note. That is right but slower, and the cost was not measured. Six of the 28 were such, and in nine others the constructor was joined again before the build.
+
 ## A profile
 
 A sampler in the guest noted which words changed in 512 evaluations, by RTL name. `-ftine-skip-profile=DIR` grouped by the samples under an earlier run's folder. Both are in the history. Each profile was timed on the test that made it, which flatters it.
