@@ -1066,3 +1066,13 @@ A second reader found both excuses within what the manual allows, and the enable
 | One time in five | 8200003, 8200006, 8200007 |
 
 Two older excuses are wider than the manual's: once a disk has been damaged, or etcd has started over and forgotten a write to any run, each abort passes, except of the small jobs at the end. They were left as they are.
+
+## Gathering saved children on a full disk
+
+`test_saved_children_never_give_their_room_to_the_answer` failed once, at a load of over 100: `wait` said that the saved tasks could not be gathered yet, and asked for room.
+Saving stops with about 4 MiB to spare beyond a second copy, and the vault's index can grow by as much afterwards. In 42 runs, 26 to 30 MiB were saved and 30 to 34 of the 64 were in use. Three of them so had no room to spare, though none failed; the cause is inferred from that.
+The manual says that an abort waits for room rather than drop a saved child, so the test demanded more than is promised.
+
+| Change | Why |
+|---|---|
+| The disk grows from 64 to 72 MiB after the run has ended, and before `wait` | The run, its disk, the abort that is demanded and the 10 MiB that must be kept are the same. Children that had been freed would not come back with the room |

@@ -57,13 +57,15 @@ def test_an_answer_that_fits_the_disk_is_given(how, tine, compile_program):
 def test_saved_children_never_give_their_room_to_the_answer(tine, compile_program, tmp_path):
     """L461 and L462. With its heading, the log has no chunk in common with the children's parts of it.
 
-    The root ends only once those parts take 30 MiB, so the answer could be given only by freeing them.
+    The root ends only once those parts take 30 MiB, so the answer could be given only by freeing them. Gathering them
+    takes as much room again, and the index may have grown into that. So the user then frees a little, as they are told to.
     """
     tine.home.mkdir()
     script = r"""mount -t tmpfs -o size=64m,mode=700 disk "$TINE_HOME" || exit
 timeout 120 sh -c 'until [ $(df -m --output=used "$TINE_HOME" | tail -1) -ge 30 ]; do sleep 0.1; done' |
   "$0" run --slots 2 --memory 2G "$1" -- append heading
 echo "it exited with $?" >&2
+mount -o remount,size=72m "$TINE_HOME" || exit
 "$0" wait --out "$2" "$("$0" ls --json | grep -o '"run": *"[0-9a-f]*' | grep -o '[0-9a-f]*$')" > "$2.text" """
     command = ["unshare", "-rm", "sh", "-c", script, TINE, compile_program(CODE), tmp_path / "out"]
     done = subprocess.run(command, env=tine.env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
