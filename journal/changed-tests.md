@@ -1076,3 +1076,12 @@ The manual says that an abort waits for room rather than drop a saved child, so 
 | Change | Why |
 |---|---|
 | The disk grows from 64 to 72 MiB after the run has ended, and before `wait` | The run, its disk, the abort that is demanded and the 10 MiB that must be kept are the same. Children that had been freed would not come back with the room |
+
+## An etcd that outlasts its node in Slurm
+
+`test_a_host_that_runs_two_nodes_gets_one_copy_of_a_run` failed once, at a load of about 130: when `salloc` returned, every node had logged that it was stopping and was gone, but a process named `etcd` was still listed.
+A node that stops by itself reaps its etcd. One that is ended by a second signal leaves it to Linux, which kills it a moment later. That this happened here is inferred, and was not seen again.
+
+| Change | Why |
+|---|---|
+| That test, and the first of `test_slurm.py`, wait for etcd to be gone, where they looked once | No node may be left when the command returns, as before. An etcd that stays still fails the test |

@@ -28,7 +28,7 @@ def test_runs_are_acknowledged_and_outlast_the_allocation(slurm, tmp_path):
     result = json.loads((tmp_path / "first.json").read_text())
     assert result["acknowledged"] and result["status"] == "conflict"
     assert "only as safe as that file system" in (tmp_path / "log").read_text()
-    assert not slurm.programs() & {"tine", "etcd"}
+    slurm.check_nodes_have_ended()
     assert all("stopping" in (tmp_path / f"night/logs/n{i}").read_text() for i in range(3))
 
     replay = slurm("salloc", "--nodelist", "h[2-4]", "--nodes", 3, "tine-slurm", "night", "tine", "replay", result["run"][:6])

@@ -102,7 +102,7 @@ def test_a_host_that_runs_two_nodes_gets_one_copy_of_a_run(slurm, tmp_path):
     for number in range(1, 5):
         replicas = json.loads((tmp_path / f"{number}.json").read_text())["replicas"]
         assert sorted(int(node[1:]) % 3 for node in replicas) == [0, 1, 2], replicas
-    assert not slurm.programs() & {"tine", "etcd"}
+    slurm.check_nodes_have_ended()
     assert on_own_disks(slurm, "h[1-5]", "tine ls").stdout.count("hello") == 4
 
 

@@ -94,6 +94,11 @@ class Slurm:
         argv = [str(word) for word in (*enter, "env", f"--chdir={self._cwd}", *command)]
         return subprocess.run(argv, env=self._env, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=TIMEOUT_S)
 
+    def check_nodes_have_ended(self):
+        """Linux kills a node's etcd once the node is gone, which may be a moment later."""
+        assert "tine" not in self.programs()
+        wait_until(lambda: "etcd" not in self.programs(), "their etcd has ended")
+
     def programs(self):
         """The names of all its processes."""
         return set(self("sh", "-c", "cat /proc/[0-9]*/comm").stdout.split())
