@@ -56,7 +56,7 @@ Nor is spilling, it seems, since the storm spills nothing and receives 128 MB a 
 
 ## 1,000 nodes
 
-Neither of these loses anything, and both end by themselves. They were found too late to change the protocols safely, and are stated in the manual.
+Neither of these loses anything, and both end by themselves. They were found too late to change the protocols safely, and are open as [H2500](bugs/H2500-the-first-start-is-quadratic.md) and [H2501](bugs/H2501-a-silent-rack-holds-up-listings.md).
 
 **The first start is quadratic.** The census is one key, which each node reads, changes and writes back if nobody else has, and it tries again at once if somebody has. The start took 550,000 transactions and 775 core-seconds of etcd, or about half the square of the nodes.
 A minute in, 242 nodes were not ready. A job that was submitted at 10 s was refused, with advice to start or remove four members that were up and had yet to win their turn. `recover` takes a census too, so it should be as slow. The power cut did not.

@@ -353,6 +353,8 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H963](H963-a-job-is-blamed-for-the-holes-of-others.md) | A job that fits alone was aborted for the holes that others had left in the heap | fixed |
 | [H2150](H2150-the-simulator-blames-a-submission-that-meets-a-restore.md) | A job that is being submitted while etcd is restored is "aborted needlessly" | dismissed |
 | [H2151](H2151-a-slow-accountant-collects-a-backlog.md) | A slow accountant collects a backlog, which outlasts the overload | fixed |
+| [H2500](H2500-the-first-start-is-quadratic.md) | The first start of a large cluster is quadratic | open |
+| [H2501](H2501-a-silent-rack-holds-up-listings.md) | A silent rack holds up listings for two minutes | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

@@ -17,7 +17,7 @@ if(NOT TINE_SANITIZE)
     SOURCES etcd_members_test.cc packs_test.cc peers_test.cc recovery_test.cc restart_test.cc room_test.cc shown_test.cc simulation_test.cc stuck_nodes_test.cc
             overload_test.cc power_cut_test.cc reseater_test.cc transient_test.cc testing/transient_process.cc
             testing/administration.cc testing/catastrophe.cc
-            forgetting_test.cc listing_test.cc memory_pause_test.cc rights_test.cc spare_copies_test.cc
+            first_start_test.cc forgetting_test.cc listing_test.cc memory_pause_test.cc rights_test.cc spare_copies_test.cc
             testing/census.cc testing/etcd_connection.cc testing/etcd_log.cc testing/fault_budget.cc
             testing/fault_injector.cc testing/fault_mix.cc testing/model_administrator.cc testing/model_client.cc
             testing/model_engine.cc testing/narrator.cc testing/onlooker.cc testing/ordeal.cc testing/simulated_cluster.cc testing/simulated_etcd.cc
