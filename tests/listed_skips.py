@@ -9,6 +9,7 @@ import pytest
 LISTED = {
     "test_starved_host.py": "it takes the whole of a host for an hour",
     "test_memory_bounds.py": "it takes the whole of a large host",
+    "test_large_clusters.py": "it takes the whole of a large host",
     "test_full_input_logs.py": "it mounts ext4, which takes root",
     "test_reseeding.py": "this Verilator's objects have no generators",
     "test_diff_drops_nothing.py": "this Verilator cannot build that; set VERILATOR to a current one",
