@@ -1077,6 +1077,8 @@ The manual says that an abort waits for room rather than drop a saved child, so 
 |---|---|
 | The disk grows from 64 to 72 MiB after the run has ended, and before `wait` | The run, its disk, the abort that is demanded and the 10 MiB that must be kept are the same. Children that had been freed would not come back with the room |
 
+A second reader found it as strict about what the manual promises. It no longer shows that gathering needs no further room, which is not promised.
+
 ## An etcd that outlasts its node in Slurm
 
 `test_a_host_that_runs_two_nodes_gets_one_copy_of_a_run` failed once, at a load of about 130: when `salloc` returned, every node had logged that it was stopping and was gone, but a process named `etcd` was still listed.
@@ -1085,3 +1087,5 @@ A node that stops by itself reaps its etcd. One that is ended by a second signal
 | Change | Why |
 |---|---|
 | That test, and the first of `test_slurm.py`, wait for etcd to be gone, where they looked once | No node may be left when the command returns, as before. An etcd that stays still fails the test |
+
+A second reader found that right by the manual, which promises that the nodes are stopped, but **slightly weaker**: the tests would now miss a node that ended without reaping its etcd. `tine-slurm` sends only one signal, so the cause stays unconfirmed.
