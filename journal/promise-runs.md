@@ -392,3 +392,27 @@ With seed 21011, Tine's own audit aborted both suites and named the chunk, so on
 At 9da19a46, five of 2,500 unclean seeds from 8100000 failed: four as [NSI1](bugs/NSI1-a-cut-off-node-keeps-a-spare-copy.md), and one with an abort that the judge did not excuse. So did one of 600 of `further`, as NSI1.
 With the nodes of 179a531f, none failed: of 1,000 unclean seeds from 8100000, 300 of `further` from 8200000, 300 of `nodes` from 8500000, and 700 from 8400000 with only partial cuts, changes and restores.
 The nodes' timing has changed between the two, so a seed may tell another story.
+
+## Release 0.7.0, at 451b6cf7
+
+The checker who made [the runs at 9da19a46](#before-release-070-at-9da19a46) made each of these once, after the last change to the product. Four ran at a time, on 32 cores at a load of 35 to 145. **No answer was wrong, and no acknowledged run was lost.**
+
+`make promises` had `--faults 240 --clients 4`, where the defaults are 300 and 10, so that it would end in the time that was left. The mix of faults was the default one. The runs took 33 and 29 minutes.
+
+| Seed | Faults | Jobs | Verdict |
+|---|---|---|---|
+| 22101 | 260 | 1,928 | All held. All 1,887 accepted jobs finished. All copies were seen again within 32 s of a loss, and within 38 s of silent damage |
+| 22102 | 260 | 1,457 | All held. Of 1,409 accepted jobs, one was aborted: it was in flight when `go_on_without_proof` made etcd go back. All copies were seen again within 14 s |
+
+| Seed | The recorder, with | Faults; commands; runs | Verdict |
+|---|---|---|---|
+| 22001 | `--nodes 5 --seconds 360 --suites 2 --rtl --transient 3 --memory 512M --lists --writers 2 --faults suites,transients,lists` | 20; 4,660; 307 | All held. Tests went on from a checkpoint 73 times |
+| 22002 | `--nodes 5 --seconds 360 --suites 2 --rtl --transient 2 RICH --outsiders --backups --probes --writers 1 --faults all,suites,transients,sharing` | 29; 4,760; 145 | **P38 failed** in 1 trial of 72, as explained below. The other 101 checks held |
+| 22003 | `--nodes 6 --seconds 240 --real-disks --suites 1 --transient 2 --memory 512M --nights --owning --writers 2 --faults power,disks,severe,nights` | 14; 2,824; 215 | All held |
+| 22004 | `--nodes 5 --seconds 150 --lists --memory 512M --faults upgrades --earlier OLD --medley --writers 2 --short-audit` | 15; 1,816; 132 | All held |
+| 22005 | `--nodes 12 --seconds 200 --suites 1 --rtl --memory 512M --writers 1 --faults seven,seats,queue --short-audit` | 29; 2,033; 56 | All held |
+| 22006 | `--nodes 6 --seconds 240 --faults admin,stale,wandering,engine --noise --medley --nested --memory 128M --writers 2` | 29; 2,063; 133 | All held |
+
+**The failure in 22002 is a false alarm.** P38's check demands that an `ls` which exits with 4 prints nothing. Just after a `recover`, `ls --failed --json` could not read the tests of a run that was between leads.
+It printed its report, named that run, said "this may not be every failure" and exited with 4, as [morning.md](../docs/morning.md) says it does. The report had all 15 runs that the judge knew to have ended badly, with their true statuses, and null for the tests of the unread run.
+The check is older than that rule. It has not been changed, so it can raise this alarm again.
