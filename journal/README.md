@@ -204,6 +204,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [What a listed test's own code costs](faster-models.md)
 - [A long file in one pass](long-files.md)
 - [Measurements up to 0.4.0](measurements.md)
+- [Measurements from 0.4.0 to 0.6.0](measurements-later.md)
+- [Measurements of 0.7.0, in turn with earlier releases](measurements-of-0.7.0.md)
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
 - [Separate machines, again: two processors, 200 GB, and 1,000 nodes under faults](farm-again.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)

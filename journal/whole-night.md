@@ -1,5 +1,7 @@
 # The whole night
 
+[The figures of 0.7.0](measurements-of-0.7.0.md), on three seeds, came after this page.
+
 The [real night](real-night.md) had efficiencies of 0.67 to 1.14, and a first night whose answers nobody checked. It also lacked most of what else a farm does. `make whole-night` replaces it.
 `make night` stays, since its 900 jobs of short tasks are another load.
 
