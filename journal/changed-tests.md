@@ -1066,3 +1066,22 @@ A second reader found both excuses within what the manual allows, and the enable
 | One time in five | 8200003, 8200006, 8200007 |
 
 Two older excuses are wider than the manual's: once a disk has been damaged, or etcd has started over and forgotten a write to any run, each abort passes, except of the small jobs at the end. They were left as they are.
+
+## Gathering saved children on a full disk
+
+`test_saved_children_never_give_their_room_to_the_answer` failed once, at a load of over 100: `wait` said that the saved tasks could not be gathered yet, and asked for room.
+Saving stops with about 4 MiB to spare beyond a second copy, and the vault's index can grow by as much afterwards. In 42 runs, 26 to 30 MiB were saved and 30 to 34 of the 64 were in use. Three of them so had no room to spare, though none failed; the cause is inferred from that.
+The manual says that an abort waits for room rather than drop a saved child, so the test demanded more than is promised.
+
+| Change | Why |
+|---|---|
+| The disk grows from 64 to 72 MiB after the run has ended, and before `wait` | The run, its disk, the abort that is demanded and the 10 MiB that must be kept are the same. Children that had been freed would not come back with the room |
+
+## An etcd that outlasts its node in Slurm
+
+`test_a_host_that_runs_two_nodes_gets_one_copy_of_a_run` failed once, at a load of about 130: when `salloc` returned, every node had logged that it was stopping and was gone, but a process named `etcd` was still listed.
+A node that stops by itself reaps its etcd. One that is ended by a second signal leaves it to Linux, which kills it a moment later. That this happened here is inferred, and was not seen again.
+
+| Change | Why |
+|---|---|
+| That test, and the first of `test_slurm.py`, wait for etcd to be gone, where they looked once | No node may be left when the command returns, as before. An etcd that stays still fails the test |
