@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+
 namespace tine::schedule {
 namespace {
 
@@ -31,6 +33,11 @@ TEST(CheckpointCopies, AreAskedAfterEveryFiveSeconds) { EXPECT_EQ(CountRequests(
 TEST(CheckpointCopies, OneOfNextToNoWorkIsAskedForOnlyUntilItIsMade) {
   EXPECT_EQ(CountRequests(10ms), 1);
   EXPECT_EQ(CountRequests(10ms, /*answers_from=*/3s), 4);
+}
+
+TEST(CheckpointCopies, WordOfOneThatNamesNoTaskIsRefused) {
+  EXPECT_TRUE(Decode<CheckpointKept>(Encode(CheckpointKept{TaskId::Root(), 1s}), "message"));
+  EXPECT_FALSE(Decode<CheckpointKept>(Encode(CheckpointKept{TaskId(), 1s}), "message"));
 }
 
 }  // namespace

@@ -254,6 +254,7 @@ struct CheckpointKept {
   TaskId task;
   std::optional<Duration> work;  // Nothing, if the sender cannot keep it.
   TINE_FIELDS(task, work)
+  bool Valid() const { return !task.empty(); }
 };
 
 // From an owner. A later one stays.
