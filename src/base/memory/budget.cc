@@ -340,7 +340,9 @@ void MemoryBudget::StopLargest(Account* asker, std::uint64_t wanted_bytes) {
   const auto [largest, bytes] = FindLargest(asker, wanted_bytes);
   if (largest == nullptr) return;
   // Other runs leave holes in the heap, which no account has. They may be this run's own, so they excuse it only once.
-  const bool has_holes = (has_run_ended || accounts_.size() > 1) && uncounted_bytes_ > Sixteenths(2);
+  // And not if it asks for much at once, as for a long read: its next lead would first have to take over all its log.
+  const bool asks_for_much = largest == asker && std::cmp_greater_equal(wanted_bytes, Sixteenths(1));
+  const bool has_holes = !asks_for_much && (has_run_ended || accounts_.size() > 1) && uncounted_bytes_ > Sixteenths(2);
   largest->crowded_out_ =
       IsCrowdedOutLocked(*largest, bytes) || (has_holes && last_excused_run.exchange(largest->run()) != largest->run());
   largest->stopped_ = true;
