@@ -416,3 +416,17 @@ The checker who made [the runs at 9da19a46](#before-release-070-at-9da19a46) mad
 **The failure in 22002 is a false alarm.** P38's check demands that an `ls` which exits with 4 prints nothing. Just after a `recover`, `ls --failed --json` could not read the tests of a run that was between leads.
 It printed its report, named that run, said "this may not be every failure" and exited with 4, as [morning.md](../docs/morning.md) says it does. The report had all 15 runs that the judge knew to have ended badly, with their true statuses, and null for the tests of the unread run.
 The check is older than that rule. It has not been changed, so it can raise this alarm again.
+
+### The simulator, the sanitizers and the fuzzers
+
+| Commit | Check | Outcome |
+|---|---|---|
+| 9da19a46 | Beside the sweeps above, from 8200000: 400 of `seven`, 600 of `shown`, 100 of `large`, 2,000 of `nodes`, 3,000 of `schedulers` and 1,000 of `placement` | All held |
+| 47a6e186, caa1c48a | The unit tests, under the address and undefined-behaviour sanitizers, and then under the thread sanitizer | All 50 and 51 programs passed |
+| The same | 330 and 334 system tests of commands, steps, running tests, transient nodes and forks, on those builds | No sanitizer reported anything. Two tests failed in each, both of which measure memory, as a sanitized build must |
+| 47a6e186 | Eleven fuzzers, for 90 s each | Nothing found |
+| 451b6cf7 | 10,000 `unclean` seeds from 9100000. From 9200000: 500 of `further`, 200 of `seven`, 300 of `shown`, 100 of `large`, 1,000 of `nodes` and 2,000 of `schedulers` | All held |
+| 451b6cf7 | The unit tests, under all three sanitizers | All 51 programs passed |
+| 451b6cf7 | Eleven fuzzers, for 120 s each, from the earlier corpus | **The scheduler's failed**: [H2503](bugs/H2503-word-of-a-checkpoint-names-no-task.md). Five of the others made under 10,000 tries, so they show little |
+
+The fixes of H2502 and H2503 came after all of these.

@@ -355,6 +355,8 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H2151](H2151-a-slow-accountant-collects-a-backlog.md) | A slow accountant collects a backlog, which outlasts the overload | fixed |
 | [H2500](H2500-the-first-start-is-quadratic.md) | The first start of a large cluster is quadratic | open |
 | [H2501](H2501-a-silent-rack-holds-up-listings.md) | A silent rack holds up listings for two minutes | open |
+| [H2502](H2502-a-new-lead-passes-its-memory-with-a-large-log.md) | A job that was started again for holes in the heap took its next lead past `--memory` | fixed |
+| [H2503](H2503-word-of-a-checkpoint-names-no-task.md) | Word of a checkpoint that named no task was read out of bounds | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

@@ -38,6 +38,7 @@ constexpr auto kLongestShedding = 30s;
 constinit std::atomic<std::int64_t> peak_bytes;
 constinit std::atomic<bool> has_run_ended;
 constinit std::atomic<RunId> last_excused_run;
+constinit std::atomic<RunId> last_large_asker;
 constinit std::atomic<std::uint64_t> buffer_bytes = UINT64_MAX;
 
 // Left to itself, glibc has eight heaps for each processor, and each keeps up to 64 MiB that has been freed.
@@ -153,6 +154,9 @@ bool MemoryBudget::AwaitLeaving() const {
 }
 
 Result<> MemoryBudget::MakeRoom(Account& account, std::uint64_t size_bytes) {
+  if (std::cmp_greater_equal(size_bytes, Sixteenths(1) / 2) && std::cmp_less_equal(size_bytes, account.bytes())) {
+    last_large_asker = account.run();
+  }
   if (size_bytes < kLeastRefusedBytes) size_bytes = 0;
   if (IsNearLimit(size_bytes)) {
     Relieve(&account, size_bytes);
@@ -340,11 +344,11 @@ void MemoryBudget::StopLargest(Account* asker, std::uint64_t wanted_bytes) {
   const auto [largest, bytes] = FindLargest(asker, wanted_bytes);
   if (largest == nullptr) return;
   // Other runs leave holes in the heap, which no account has. They may be this run's own, so they excuse it only once.
-  // And not if it asks for much at once, as for a long read: its next lead would first have to take over all its log.
-  const bool asks_for_much = largest == asker && std::cmp_greater_equal(wanted_bytes, Sixteenths(1));
-  const bool has_holes = !asks_for_much && (has_run_ended || accounts_.size() > 1) && uncounted_bytes_ > Sixteenths(2);
+  // And not one that grows in large steps, as in a long read: its next lead would have to take over all its log.
+  const bool has_holes = (has_run_ended || accounts_.size() > 1) && uncounted_bytes_ > Sixteenths(2);
   largest->crowded_out_ =
-      IsCrowdedOutLocked(*largest, bytes) || (has_holes && last_excused_run.exchange(largest->run()) != largest->run());
+      IsCrowdedOutLocked(*largest, bytes) ||
+      (has_holes && last_large_asker != largest->run() && last_excused_run.exchange(largest->run()) != largest->run());
   largest->stopped_ = true;
 }
 
