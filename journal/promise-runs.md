@@ -429,4 +429,4 @@ The check is older than that rule. It has not been changed, so it can raise this
 | 451b6cf7 | The unit tests, under all three sanitizers | All 51 programs passed |
 | 451b6cf7 | Eleven fuzzers, for 120 s each, from the earlier corpus | **The scheduler's failed**: [H2503](bugs/H2503-word-of-a-checkpoint-names-no-task.md). Five of the others made under 10,000 tries, so they show little |
 
-The fixes of H2502 and H2503 came after all of these.
+The fixes of H2502, H2503 and L2504 came after all of these.

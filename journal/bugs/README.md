@@ -90,6 +90,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [L681](L681-a-promoted-learner-hides-its-log.md) | A member that had just been promoted hid its log after a power cut | fixed |
 | [L970](L970-a-stopped-test-can-keep-less-than-was-shown.md) | A stopped test can keep less text than was shown of it | fixed |
 | [L2460](L2460-a-partial-spare-copy-is-offered-without-end.md) | A cut-off node offers a partial spare copy without end | fixed |
+| [L2504](L2504-a-power-cut-takes-a-running-tests-text.md) | Without a cluster, a power cut could take the text that a running test had shown | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |

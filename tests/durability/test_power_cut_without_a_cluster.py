@@ -3,7 +3,8 @@
 import subprocess
 
 from harness.build import REPO, compile_tool
-from harness.listed import verdicts
+from harness.listed import verdicts, write_list
+from harness.live import TALKER, await_text
 from harness.processes import wait_until
 
 CODE = r"""#include <tine/tine.h>
@@ -33,3 +34,21 @@ def test_text_and_verdicts_that_were_shown_outlast_a_power_cut(tine, compile_pro
         (vault / name).write_bytes((last / name).read_bytes())
     assert tine.wait(run).stdout == "the child\nthe root\n"
     assert verdicts(tine, run)["0.0"] == "passed"
+
+
+def test_so_does_the_text_of_a_running_test(tine, compile_program, tmp_path):
+    """L2504. Each file of that text goes back to what it held when it was synced, or to nothing."""
+    (synced := tmp_path / "synced").mkdir()
+    preload = compile_tool(REPO / "tests/faults/note_syncs.cc", "-std=c++20", "-shared", "-fPIC")
+    tests = write_list(tmp_path, {"hangs": ["1", "5", "hang"]})
+    running = tine.start_run("--tests", tests, compile_program(TALKER), env={"LD_PRELOAD": str(preload), "SYNCED": str(synced)})
+    run = wait_until(running.run_id, "the run is accepted")
+    shown = await_text(tine, run, "hangs").stdout
+    running.kill()
+
+    files = list(tine.home.glob("run-nodes/*.shown/*"))
+    assert shown and files
+    for file in files:
+        copy = synced / str(file.stat().st_ino)
+        file.write_bytes(copy.read_bytes() if copy.exists() else b"")
+    assert tine.wait(run).files.get("hangs/stdout.log") == shown.encode()

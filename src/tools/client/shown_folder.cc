@@ -20,7 +20,7 @@ ShownFolder::ShownFolder(const Home& home, RunId run) : folder_(home.nodes_folde
 Result<Hash> ShownFolder::Put(ByteView bytes) {
   const Hash hash = HashBytes(bytes);
   if (written_.empty()) TRY(MakePrivateFolder(folder_.parent_path()));
-  if (!written_.contains(hash)) TRY(WriteSmallFile(folder_ / hash.Hex(), AsText(bytes)));
+  if (!written_.contains(hash)) TRY(WriteSyncedFile(folder_ / hash.Hex(), AsText(bytes)));
   written_.insert(hash);
   wanted_.insert(hash);
   return hash;
@@ -35,7 +35,7 @@ Result<Blob> ShownFolder::Get(const Ref& ref) {
 
 Result<> ShownFolder::Commit(const std::vector<ShownPiece>& pieces) {
   TRY(MakePrivateFolder(folder_.parent_path()));
-  TRY(WriteSmallFile(folder_ / kList, AsText(Encode(kListVersion, pieces))));
+  TRY(WriteSyncedFile(folder_ / kList, AsText(Encode(kListVersion, pieces))));
   for (const Hash& hash : written_) {
     if (!wanted_.contains(hash)) unlink((folder_ / hash.Hex()).c_str());
   }

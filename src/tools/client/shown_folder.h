@@ -8,7 +8,7 @@
 namespace tine {
 
 // Where a run without a cluster saves its ShownText. A home's vault frees nothing while a run goes on, so each save
-// there would take more of the disk. Like the rest of such a run's progress, it is not synced.
+// there would take more of the disk. It is synced before it is shown.
 class ShownFolder final : public BlobSink, public BlobSource {
  public:
   static constexpr const char* kExtension = ".shown";
@@ -19,7 +19,7 @@ class ShownFolder final : public BlobSink, public BlobSource {
   Result<Blob> Get(const Ref& ref) override;
   // Replaces what it had in one step. All their blobs must have been put since the last call.
   Result<> Commit(const std::vector<ShownPiece>& pieces);
-  // Leaves out what a power cut has taken.
+  // Leaves out any piece that has been lost.
   Result<> LoadInto(ShownText& shown);
 
  private:
