@@ -8,7 +8,7 @@
 namespace tine::abi {
 
 // Rises with any change that could alter an answer: this folder, the instruction scan, the merge, the digests.
-inline constexpr std::uint64_t kRulesVersion = 15;
+inline constexpr std::uint64_t kRulesVersion = 16;
 // A saved run replays for ever, so a node treats each program by the rules that it was built for, from these up.
 inline constexpr std::uint64_t kOldestRulesVersion = 10;
 

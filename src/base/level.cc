@@ -19,7 +19,7 @@ struct LevelRow {
 // Oldest first. A row never changes once it is released.
 constexpr std::array kLevels = {
     LevelRow{kFirstLevel, 11},      LevelRow{kLevelOfLists, 12},    LevelRow{kLevelOfPrivateRuns, 13},
-    LevelRow{kLevelOfEvidence, 14}, LevelRow{kLevelOfCommands, 15},
+    LevelRow{kLevelOfEvidence, 14}, LevelRow{kLevelOfCommands, 15}, LevelRow{kLevelOfFindings, 16},
 };
 static_assert(kLevels.back().newest_rules == abi::kRulesVersion, "new rules need a new level");
 

@@ -24,6 +24,8 @@ inline constexpr Level kLevelOfPrivateRuns{8};
 inline constexpr Level kLevelOfEvidence{9};
 // Brings rules 15, and tests that are commands.
 inline constexpr Level kLevelOfCommands{10};
+// Brings rules 16, by which a test ends with a list of findings.
+inline constexpr Level kLevelOfFindings{11};
 
 struct LevelRange {
   Level oldest{};

@@ -11,7 +11,7 @@ from harness.build import compile_tool
 from harness.command import TIMEOUT_S
 
 HELLO, ALIVE, MESSAGE, GOODBYE, REQUEST, PROBE, REPLY = range(7)
-LEVELS = b"tine 6-10"  # The body of a client's hello.
+LEVELS = b"tine 6-11"  # The body of a client's hello.
 CATALOG_PROTOCOL = 5  # As in src/cluster/catalog/courier.h.
 RELAY, PLACE_FILE, SUBMIT_RUN, FIND_RUN, LIST_RUNS, STOP_RUN = range(6)
 
