@@ -8,7 +8,7 @@ enable_testing()
 foreach(folder
         base base/memory base/profile base/simulation
         data/store data/workspace
-        execute/program execute/dwarf execute/rtl execute/sandbox execute/tool execute/command execute/task
+        execute/program execute/dwarf execute/rtl execute/sandbox execute/tool execute/command execute/judge execute/task
         runs/run runs/vault
         net
         compute/schedule compute/engine compute/trail

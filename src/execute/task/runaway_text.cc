@@ -1,6 +1,6 @@
 #include "execute/task/runaway_text.h"
 
-#include "execute/task/simulator_error.h"
+#include "execute/judge/simulator_error.h"
 
 namespace tine {
 namespace {

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "abi/calls.h"
+#include "execute/judge/waivers.h"
 #include "execute/task/command_setup.h"
 #include "execute/task/spec.h"
-#include "execute/task/waivers.h"
 
 namespace tine {
 

@@ -1,9 +1,9 @@
 #include "execute/task/test_part.h"
 
+#include "execute/judge/line_search.h"
 #include "execute/task/cancelled_test.h"
 #include "execute/task/coverage_report.h"
 #include "execute/task/join_reports.h"
-#include "execute/task/line_search.h"
 #include "execute/task/plusargs.h"
 #include "execute/task/task_fault.h"
 #include "execute/task/variables.h"

@@ -7,8 +7,8 @@
 #include "abi/tests.h"
 #include "base/glob.h"
 #include "base/quoted.h"
-#include "execute/task/line_search.h"
-#include "execute/task/simulator_error.h"
+#include "execute/judge/line_search.h"
+#include "execute/judge/simulator_error.h"
 #include "execute/task/test_text.h"
 
 namespace tine {

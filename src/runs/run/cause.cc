@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "execute/task/line_search.h"
-#include "execute/task/simulator_error.h"
+#include "execute/judge/line_search.h"
+#include "execute/judge/simulator_error.h"
 #include "execute/task/test_list.h"
 
 namespace tine {

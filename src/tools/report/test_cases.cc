@@ -7,7 +7,7 @@
 
 #include "base/quoted.h"
 #include "data/store/file_cursor.h"
-#include "execute/task/simulator_error.h"
+#include "execute/judge/simulator_error.h"
 #include "runs/run/cause.h"
 #include "runs/run/run_id.h"
 #include "runs/run/salvage_room.h"

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "execute/task/waivers.h"
+#include "execute/judge/waivers.h"
 #include "runs/run/manifest.h"
 
 namespace tine {

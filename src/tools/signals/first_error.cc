@@ -2,7 +2,7 @@
 
 #include <re2/re2.h>
 
-#include "execute/task/simulator_error.h"
+#include "execute/judge/simulator_error.h"
 #include "execute/task/test_list.h"
 #include "runs/run/text_of_task.h"
 

@@ -1,12 +1,12 @@
-#include "execute/task/line_search.h"
+#include "execute/judge/line_search.h"
 
 #include <re2/re2.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "execute/task/other_simulators.h"
-#include "execute/task/simulator_error.h"
+#include "execute/judge/other_simulators.h"
+#include "execute/judge/simulator_error.h"
 
 namespace tine {
 namespace {

@@ -1,4 +1,4 @@
-#include "execute/task/simulator_error.h"
+#include "execute/judge/simulator_error.h"
 
 #include <fmt/format.h>
 #include <re2/re2.h>

@@ -1,4 +1,4 @@
-#include "execute/task/compiled_pattern.h"
+#include "execute/judge/compiled_pattern.h"
 
 #include <unordered_map>
 

@@ -1,4 +1,4 @@
-#include "execute/task/line_search.h"
+#include "execute/judge/line_search.h"
 
 #include <gtest/gtest.h>
 

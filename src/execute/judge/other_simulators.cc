@@ -1,4 +1,4 @@
-#include "execute/task/other_simulators.h"
+#include "execute/judge/other_simulators.h"
 
 #include <re2/re2.h>
 #include <array>

@@ -11,6 +11,8 @@
 
 namespace tine {
 
+inline constexpr std::size_t kMostReasonBytes = 2048;
+
 struct Waiver {
   std::string test;   // A name or a glob, as it was written.
   std::string error;  // For RE2.
