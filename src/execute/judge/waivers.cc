@@ -11,7 +11,7 @@ bool Waiver::Matches(std::string_view line) const { return RE2::PartialMatch(lin
 
 const Waiver* FindWaiver(std::span<const Waiver> waivers, std::string_view name, std::string_view reason) {
   // No more than a step keeps, so that a report agrees with the root.
-  const std::string_view line = reason.substr(0, std::min(reason.find('\n'), kMostReasonBytes));
+  const std::string_view line = reason.substr(0, std::min(reason.find('\n'), kMostBytesOfFailure));
   const auto found =
       std::ranges::find_if(waivers, [&](const Waiver& waiver) { return waiver.Covers(name) && waiver.Matches(line); });
   return found == waivers.end() ? nullptr : &*found;

@@ -11,7 +11,7 @@
 
 namespace tine {
 
-inline constexpr std::size_t kMostReasonBytes = 2048;
+inline constexpr std::size_t kMostBytesOfFailure = 2048;
 
 struct Waiver {
   std::string test;   // A name or a glob, as it was written.
