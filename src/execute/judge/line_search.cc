@@ -23,7 +23,8 @@ bool IsPlainAscii(std::string_view text) {
   return odd == 0;
 }
 
-// Without colours, and with U+FFFD for each byte that is not UTF-8, which RE2's `.` would not match.
+}  // namespace
+
 std::string AsShown(std::string text, bool has_old_rules) {
   static const LazyRE2 kCharacterSet = {.pattern_ = R"(\x1b[()][0-B]|\x0f)"};  // As `tput sgr0` prints.
   static const LazyRE2 kEscape = {.pattern_ = R"(\x1b\[[0-?]*[@-~])"};
@@ -52,8 +53,6 @@ bool CountsErrors(std::string_view line, bool has_old_rules) {
   return (line.starts_with("UVM_E") || line.starts_with("UVM_F")) && RE2::FullMatch(line, *kCount);
 }
 
-}  // namespace
-
 LineSearch::Pattern::Pattern(const std::optional<std::string>& text) {
   if (text) in_line = std::make_unique<const RE2>(*text, RE2::Quiet);
 }
@@ -65,6 +64,16 @@ void LineSearch::Pattern::LookAhead(std::string_view lines) {
     in_lines = std::make_unique<const RE2>("(?m)" + in_line->pattern(), RE2::Quiet);
   }
   is_ruled_out = in_lines && in_lines->ok() && !RE2::PartialMatch(lines, *in_lines);
+}
+
+std::optional<std::size_t> LineSearch::Pattern::Find(std::string_view part, bool starts_line, bool ends_line) const {
+  if (!in_line || is_ruled_out) return std::nullopt;
+  // A byte is left out at each edge that is not the line's, so that ^ and $ do not match there.
+  re2::StringPiece match;
+  if (!in_line->Match(part, starts_line ? 0 : 1, part.size() - (ends_line ? 0 : 1), RE2::UNANCHORED, &match, 1)) {
+    return std::nullopt;
+  }
+  return match.data() - part.data();
 }
 
 LineSearch::LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail,
@@ -83,6 +92,7 @@ void LineSearch::BeginFile(std::string name) {
   excused_ = {};
   file_ = std::move(name);
   line_number_ = 1;
+  end_offset_ = 0;
 }
 
 void LineSearch::Add(std::string_view text) {
@@ -98,7 +108,8 @@ void LineSearch::Add(std::string_view text) {
   if (unended_.size() <= most_bytes) return;
   Search(unended_, /*ends_line=*/false);
   const bool may_span_parts = fail_.in_line && fail_.in_line->pattern().find_first_of("*+{") != std::string::npos;
-  if (may_span_parts && !has_old_rules_ && !findings_.too_long) findings_.too_long = Line{file_, line_number_};
+  if (may_span_parts && !has_old_rules_ && !firsts_.too_long) firsts_.too_long = Line{file_, line_number_};
+  end_offset_ += unended_.size() - (most_bytes / 8);
   unended_.erase(0, unended_.size() - most_bytes / 8);
   has_lost_start_ = true;
 }
@@ -106,7 +117,7 @@ void LineSearch::Add(std::string_view text) {
 void LineSearch::EndFile() {
   if (splits_at_returns_ && unended_.find_first_not_of('\r') == std::string::npos) unended_.clear();
   if (!unended_.empty() && !is_decided()) EndLine(unended_);
-  if (excused_.last_line > 0 && excused_.last_line + 2 == line_number_) findings_.ends_after_excused.insert(file_);
+  if (excused_.last_line > 0 && excused_.last_line + 2 == line_number_) firsts_.ends_after_excused.insert(file_);
 }
 
 void LineSearch::EndLines(std::string_view lines) {
@@ -121,6 +132,7 @@ void LineSearch::EndLines(std::string_view lines) {
 }
 
 void LineSearch::EndLine(std::string_view line) {
+  end_offset_ += line.size() + 1;
   if (line.ends_with('\r')) line.remove_suffix(1);
   Search(line, /*ends_line=*/true);
   ++line_number_;
@@ -140,8 +152,27 @@ void LineSearch::Search(std::string_view part, bool ends_line) {
 }
 
 void LineSearch::SearchPiece(std::string_view piece, bool starts_line, bool ends_line) {
+  if (reader_) return Tell(piece, starts_line, ends_line);
   if (!IsPlainAscii(piece)) SearchBytes(AsShown(std::string(piece), has_old_rules_), starts_line, ends_line);
   if (!is_decided()) SearchBytes(piece, starts_line, ends_line);
+}
+
+void LineSearch::Tell(std::string_view piece, bool starts_line, bool ends_line) {
+  Seen seen{.file = file_, .number = line_number_, .end_offset = end_offset_, .text = piece};
+  const auto search = [&](std::string_view text) {
+    if (seen.error.empty()) seen.error = SimulatorErrorWithin(text);
+    if (seen.error.empty() && knows_other_simulators_) seen.error = OtherSimulatorsErrorIn(text);
+    if (!firsts_.has_pass) firsts_.has_pass = pass_.Find(text, starts_line, ends_line).has_value();
+    if (const auto at = seen.matches_fail ? std::nullopt : fail_.Find(text, starts_line, ends_line)) {
+      seen.matches_fail = true;
+      seen.failing = text.substr(*at - std::min(*at, kMostBytesShownBefore));
+    }
+  };
+  std::string shown;
+  if (!IsPlainAscii(piece)) search(seen.text = shown = AsShown(std::string(piece)));
+  search(piece);
+  if (firsts_.has_pass) pass_.in_line.reset();
+  reader_(seen);
 }
 
 bool LineSearch::IsKnownLine(std::string_view part) const {
@@ -158,7 +189,7 @@ bool LineSearch::IsExcused(std::string_view part, std::string_view error) {
     ++excused_.of_verilator;
     if (!is_stop) excused_.line_of_own_stop = line_number_ + 1;
   }
-  findings_.excused_of_verilator = std::max(findings_.excused_of_verilator, excused_.of_verilator);
+  firsts_.excused_of_verilator = std::max(firsts_.excused_of_verilator, excused_.of_verilator);
   excused_.uvm_errors += error.starts_with("UVM_ERROR") ? 1 : 0;
   excused_.uvm_fatals += error.starts_with("UVM_FATAL") ? 1 : 0;
   return true;
@@ -180,26 +211,18 @@ void LineSearch::SearchBytes(std::string_view part, bool starts_line, bool ends_
   };
   std::string_view error = has_old_rules_ ? SimulatorErrorIn(starts_line ? part : "") : SimulatorErrorWithin(part);
   if (error.empty() && knows_other_simulators_) error = OtherSimulatorsErrorIn(part);
-  if (!error.empty() && !IsExcused(part, error)) findings_.simulator_error = found(error);
-  if (!findings_.error_count && CountsErrors(part, has_old_rules_) && !CountsOnlyExcused(part) && !IsKnownLine(part)) {
-    findings_.error_count = found(part);
+  if (!error.empty() && !IsExcused(part, error)) firsts_.simulator_error = found(error);
+  if (!firsts_.error_count && CountsErrors(part, has_old_rules_) && !CountsOnlyExcused(part) && !IsKnownLine(part)) {
+    firsts_.error_count = found(part);
   }
 
-  // A byte is left out at each edge that is not the line's, so that ^ and $ do not match there.
-  re2::StringPiece match;
-  const auto matches_first = [&](Pattern& pattern) {
-    if (!pattern.in_line || pattern.is_ruled_out) return false;
-    if (!pattern.in_line->Match(part, starts_line ? 0 : 1, part.size() - (ends_line ? 0 : 1), RE2::UNANCHORED, &match,
-                                1))
-      return false;
-    if (&pattern == &fail_ && IsKnownLine(part)) return false;
-    pattern.in_line.reset();
-    return true;
-  };
-  if (matches_first(pass_)) findings_.has_pass = true;
-  if (matches_first(fail_)) {
-    const auto before = static_cast<std::size_t>(match.data() - part.data());
-    findings_.fail = found(part.substr(before - std::min(before, kMostBytesShownBefore)));
+  if (pass_.Find(part, starts_line, ends_line)) {
+    firsts_.has_pass = true;
+    pass_.in_line.reset();
+  }
+  if (const auto at = fail_.Find(part, starts_line, ends_line); at && !IsKnownLine(part)) {
+    firsts_.fail = found(part.substr(*at - std::min(*at, kMostBytesShownBefore)));
+    fail_.in_line.reset();
   }
 }
 

@@ -21,6 +21,11 @@ inline constexpr std::uint64_t kRulesOfEvidence = 14;
 // From these on, a carriage return ends a line wherever it is. Lines are still numbered by their newlines.
 inline constexpr std::uint64_t kRulesOfReturns = 15;
 
+// Whether it is a line of UVM's summary, and counts any error.
+bool CountsErrors(std::string_view line, bool has_old_rules = false);
+// Without colours, and with U+FFFD for each byte that is not UTF-8, which RE2's `.` would not match.
+std::string AsShown(std::string text, bool has_old_rules = false);
+
 // Looks through a test's text and logs for the lines that decide its verdict. They may be of any size, and come in
 // pieces of any size.
 class LineSearch {
@@ -35,7 +40,7 @@ class LineSearch {
   };
 
   // The first of each kind.
-  struct Findings {
+  struct Firsts {
     std::optional<Line> simulator_error;
     std::optional<Line> fail;
     std::optional<Line>
@@ -59,19 +64,35 @@ class LineSearch {
   using IsKnown = std::function<bool(std::string_view line)>;
   void PassOver(IsKnown is_known) { is_known_ = std::move(is_known); }
 
+  // A line, or what a carriage return or kMostLineBytes has made of it. The views last for one call.
+  struct Seen {
+    const std::string& file;
+    std::uint64_t number = 0;
+    std::uint64_t end_offset = 0;  // Of the whole line.
+    std::string_view text;         // As a terminal shows it.
+    std::string_view error;        // The part that is a simulator's error, if any.
+    std::string_view failing;      // If it matches `fail`, from a little before the match.
+    bool matches_fail = false;
+  };
+  // Gives it every line. Nothing is then excused, and `firsts` has only `has_pass` and `too_long`.
+  using Reader = std::function<void(const Seen& line)>;
+  void TellEachLine(Reader reader) { reader_ = std::move(reader); }
+
   void BeginFile(std::string name);
   void Add(std::string_view text);
   void EndFile();
 
   // No more text can change the verdict or its reason.
-  bool is_decided() const { return findings_.simulator_error.has_value(); }
-  const Findings& findings() const { return findings_; }
+  bool is_decided() const { return firsts_.simulator_error.has_value(); }
+  const Firsts& firsts() const { return firsts_; }
 
  private:
   // Few lines match, and searching many at once is quicker than one by one.
   struct Pattern {
     explicit Pattern(const std::optional<std::string>& text);
     void LookAhead(std::string_view lines);
+    // Where its first match in a part of a line begins.
+    std::optional<std::size_t> Find(std::string_view part, bool starts_line, bool ends_line) const;
 
     std::unique_ptr<const re2::RE2> in_line;   // Null if there is none, or once a line has matched.
     std::unique_ptr<const re2::RE2> in_lines;  // It matches wherever that does. Made when needed, if it can be.
@@ -83,6 +104,7 @@ class LineSearch {
   void Search(std::string_view part, bool ends_line);
   // As a terminal shows it, and as it is.
   void SearchPiece(std::string_view piece, bool starts_line, bool ends_line);
+  void Tell(std::string_view piece, bool starts_line, bool ends_line);
   void SearchBytes(std::string_view part, bool starts_line, bool ends_line);
   bool IsKnownLine(std::string_view part) const;
   // For a line that has `error`. It counts the line, if so.
@@ -96,6 +118,7 @@ class LineSearch {
   Pattern fail_;
   Pattern excuse_;
   IsKnown is_known_;
+  Reader reader_;
   // Of this file.
   struct Excused {
     std::uint64_t last_line = 0;
@@ -104,9 +127,10 @@ class LineSearch {
     std::uint64_t uvm_errors = 0;
     std::uint64_t uvm_fatals = 0;
   } excused_;
-  Findings findings_;
+  Firsts firsts_;
   std::string file_;
   std::uint64_t line_number_ = 1;
+  std::uint64_t end_offset_ = 0;  // Of the lines that have been searched, and of the one that is being.
   std::string unended_;
   bool has_lost_start_ = false;  // Of the line in `unended_`.
 };

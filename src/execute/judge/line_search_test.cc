@@ -8,13 +8,13 @@
 namespace tine {
 namespace {
 
-LineSearch::Findings Search(std::string_view text, std::size_t piece_bytes, const std::string& pass,
+LineSearch::Firsts Search(std::string_view text, std::size_t piece_bytes, const std::string& pass,
                             const std::string& fail) {
   LineSearch search(pass, fail);
   search.BeginFile("sim.log");
   for (std::size_t at = 0; at < text.size(); at += piece_bytes) search.Add(text.substr(at, piece_bytes));
   search.EndFile();
-  return search.findings();
+  return search.firsts();
 }
 
 std::string Show(const std::optional<LineSearch::Line>& line) {
@@ -24,7 +24,7 @@ std::string Show(const std::optional<LineSearch::Line>& line) {
 TEST(LineSearch, FindsTheSameHoweverTheTextIsCut) {
   const std::string text = "not DONE\n\nDONE\r\nbad 1\nbad 2\n[5] %Error: last";
   for (std::size_t piece_bytes = 1; piece_bytes <= text.size(); ++piece_bytes) {
-    const LineSearch::Findings found = Search(text, piece_bytes, "^DONE$", R"(bad \d)");
+    const LineSearch::Firsts found = Search(text, piece_bytes, "^DONE$", R"(bad \d)");
     EXPECT_TRUE(found.has_pass);
     EXPECT_EQ(Show(found.fail), "sim.log:4: bad 1");
     EXPECT_EQ(Show(found.simulator_error), "sim.log:6: %Error: last");
@@ -46,7 +46,7 @@ TEST(LineSearch, AnchorsAreALinesEvenAmongManyLines) {
 TEST(LineSearch, ColoursAndStrayBytesHideNoMatchEvenAmongManyLines) {
   const std::string many(100'000, '\n');
   const std::string text = many + "\x1b[32mDONE é\x1b[0m\nuart \xff\xc3 wrong\n" + many;
-  const LineSearch::Findings found = Search(text, text.size(), "^DONE .$", "uart.*wrong");
+  const LineSearch::Firsts found = Search(text, text.size(), "^DONE .$", "uart.*wrong");
   EXPECT_TRUE(found.has_pass);
   EXPECT_EQ(Show(found.fail), "sim.log:100002: uart \uFFFD\uFFFD wrong");
 }
@@ -58,14 +58,14 @@ TEST(LineSearch, NoMatchSpansTwoLinesOrTwoFiles) {
     search.Add(text);
     search.EndFile();
   }
-  EXPECT_FALSE(search.findings().has_pass);
+  EXPECT_FALSE(search.firsts().has_pass);
 }
 
 TEST(LineSearch, ALongLineHasOneStartAndOneEndAndLosesNoMatch) {
   constexpr std::size_t kPieceBytes = 64 << 10;
   std::string line = "<" + std::string(3 * LineSearch::kMostLineBytes, 'x') + ">";
   line.replace(LineSearch::kMostLineBytes + kPieceBytes - 2, 5, "wrong");  // Across the end of its first part.
-  const LineSearch::Findings found = Search(line, kPieceBytes, "^x|x$|r$", "wrong");
+  const LineSearch::Firsts found = Search(line, kPieceBytes, "^x|x$|r$", "wrong");
   EXPECT_FALSE(found.has_pass);
   EXPECT_TRUE(Show(found.fail).starts_with("sim.log:1: x"));
   EXPECT_TRUE(Show(found.fail).contains("wrong"));
@@ -93,8 +93,8 @@ TEST(LineSearch, EveryKindOfLineEndGivesWhatANewlineDoes) {
       text.append(line).append(line_end);
     }
     const char* fail = std::array{"^bad$", "^$", "^[^nD]"}[random() % 3];
-    const LineSearch::Findings wanted = Search(plain, 100, "^DONE$", fail);
-    const LineSearch::Findings found = Search(text, 1 + random() % 20, "^DONE$", fail);
+    const LineSearch::Firsts wanted = Search(plain, 100, "^DONE$", fail);
+    const LineSearch::Firsts found = Search(text, 1 + random() % 20, "^DONE$", fail);
     EXPECT_EQ(std::tuple(found.has_pass, Show(found.fail), Show(found.simulator_error)),
               std::tuple(wanted.has_pass, Show(wanted.fail), Show(wanted.simulator_error)))
         << "seed " << seed;
@@ -105,8 +105,8 @@ TEST(LineSearch, ALoneCarriageReturnEndsALineFromItsRulesOn) {
   for (const std::uint64_t rules : {kRulesOfReturns - 1, kRulesOfReturns}) {
     LineSearch search("^OK$", "^FAILED", rules);
     search.Add("10%\r20%\rFAILED\nboot\n\rOK\r\r\n");
-    EXPECT_EQ(search.findings().fail.has_value(), rules == kRulesOfReturns);
-    EXPECT_EQ(search.findings().has_pass, rules == kRulesOfReturns);
+    EXPECT_EQ(search.firsts().fail.has_value(), rules == kRulesOfReturns);
+    EXPECT_EQ(search.firsts().has_pass, rules == kRulesOfReturns);
   }
 }
 
@@ -114,8 +114,8 @@ TEST(LineSearch, AProgramOfEarlierRulesKeepsItsVerdict) {
   for (const std::uint64_t rules : {kRulesOfEvidence - 1, kRulesOfEvidence}) {
     LineSearch search(std::nullopt, std::nullopt, rules);
     search.Add(" UVM_ERROR : 1\nboot[45] %Error: no\n");
-    EXPECT_EQ(search.findings().error_count.has_value(), rules == kRulesOfEvidence);
-    EXPECT_EQ(search.findings().simulator_error.has_value(), rules == kRulesOfEvidence);
+    EXPECT_EQ(search.firsts().error_count.has_value(), rules == kRulesOfEvidence);
+    EXPECT_EQ(search.firsts().simulator_error.has_value(), rules == kRulesOfEvidence);
   }
 }
 

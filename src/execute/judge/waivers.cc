@@ -1,5 +1,9 @@
 #include "execute/judge/waivers.h"
 
+#include <re2/set.h>
+
+#include <algorithm>
+
 #include "base/glob.h"
 #include "execute/judge/compiled_pattern.h"
 
@@ -15,6 +19,38 @@ const Waiver* FindWaiver(std::span<const Waiver> waivers, std::string_view name,
   const auto found =
       std::ranges::find_if(waivers, [&](const Waiver& waiver) { return waiver.Covers(name) && waiver.Matches(line); });
   return found == waivers.end() ? nullptr : &*found;
+}
+
+struct WaiverSearch::Joined {
+  RE2::Set set{RE2::Quiet, RE2::UNANCHORED};
+};
+
+WaiverSearch::WaiverSearch(std::span<const Waiver> waivers, std::string_view test) : waivers_(waivers) {
+  for (std::uint32_t place = 0; place < waivers.size(); ++place) {
+    if (waivers[place].Covers(test)) covering_.push_back(place);
+  }
+}
+
+WaiverSearch::~WaiverSearch() = default;
+
+std::vector<std::uint32_t> WaiverSearch::Matching(std::string_view line) {
+  constexpr std::uint64_t kSearchesBeforeJoining = 200;
+  if (++searches_ == kSearchesBeforeJoining && covering_.size() > 1) {
+    joined_ = std::make_unique<Joined>();
+    const auto add = [&](std::uint32_t place) { return joined_->set.Add(waivers_[place].error, nullptr) >= 0; };
+    if (!std::ranges::all_of(covering_, add) || !joined_->set.Compile()) joined_.reset();
+  }
+  std::vector<std::uint32_t> places;
+  std::vector<int> found;
+  RE2::Set::ErrorInfo error{};
+  if (joined_ && (joined_->set.Match(line, &found, &error) || error.kind == RE2::Set::kNoError)) {
+    for (const int index : found) places.push_back(covering_[index]);
+    std::ranges::sort(places);
+    return places;
+  }
+  std::ranges::copy_if(covering_, std::back_inserter(places),
+                       [&](std::uint32_t place) { return waivers_[place].Matches(line); });
+  return places;
 }
 
 Result<> CheckRulesHaveWaivers(std::uint64_t rules_version) {

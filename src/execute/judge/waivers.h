@@ -2,9 +2,11 @@
 // does not fail for it. See journal/waivers.md.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 #include "base/fields.h"
@@ -27,6 +29,25 @@ struct Waiver {
 
 // The first that covers the test of that name and matches the first line of its reason. Null if there is none.
 const Waiver* FindWaiver(std::span<const Waiver> waivers, std::string_view name, std::string_view reason);
+
+// Tries all the waivers that cover one test at once, so that a line costs no more for their number.
+class WaiverSearch {
+ public:
+  WaiverSearch(std::span<const Waiver> waivers, std::string_view test);
+  ~WaiverSearch();
+
+  bool empty() const { return covering_.empty(); }
+  // The places of those that match it, in order.
+  std::vector<std::uint32_t> Matching(std::string_view line);
+
+ private:
+  struct Joined;
+
+  std::span<const Waiver> waivers_;
+  std::vector<std::uint32_t> covering_;
+  std::uint64_t searches_ = 0;
+  std::unique_ptr<Joined> joined_;  // Made once enough lines have come to pay for it.
+};
 
 // kBadInput if the nodes that can run a program of those rules might not know `excuse` and waivers.
 Result<> CheckRulesHaveWaivers(std::uint64_t rules_version);

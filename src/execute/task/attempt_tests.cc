@@ -4,7 +4,7 @@
 #include "abi/timed_out.h"
 #include "execute/task/attempt.h"
 #include "execute/task/test_steps.h"
-#include "execute/task/time_of_timeout.h"
+#include "execute/judge/time_of_timeout.h"
 
 namespace tine {
 namespace {

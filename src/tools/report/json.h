@@ -7,7 +7,7 @@
 
 #include "runs/run/manifest.h"
 #include "tools/replay/blame.h"
-#include "tools/report/signature.h"
+#include "execute/judge/signature.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {

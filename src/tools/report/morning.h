@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "runs/run/manifest.h"
-#include "tools/report/signature.h"
+#include "execute/judge/signature.h"
 
 namespace tine {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tools/client/run_service.h"
-#include "tools/report/signature.h"
+#include "execute/judge/signature.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {

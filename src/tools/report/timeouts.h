@@ -1,7 +1,7 @@
 // What sets a test that timed out apart from one that failed.
 #pragma once
 
-#include "execute/task/time_of_timeout.h"
+#include "execute/judge/time_of_timeout.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {

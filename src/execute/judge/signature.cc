@@ -1,11 +1,11 @@
-#include "tools/report/signature.h"
+#include "execute/judge/signature.h"
 
 #include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
 
-#include "execute/task/time_of_timeout.h"
+#include "execute/judge/time_of_timeout.h"
 
 namespace tine {
 namespace {
@@ -80,10 +80,20 @@ std::string Masked(const std::string& reason, std::string_view for_names) {
   static const RE2 kCompound(R"(-?#(?:\.#)*(?: ?[munpf]s\b)?)", RE2::Latin1);
   // Verilog pads numbers to their greatest width.
   static const RE2 kPadded(R"(([ =@(\[]) +#)", RE2::Latin1);
-  std::string signature;
+  // Each checkout has folders of its own. They are dropped from a source line, and from a file's absolute path.
+  static const RE2 kFoldersOfSource(R"([^\s"'`(\[<=,:]*/([\w.+-]+\.\w+(?::\d|\(\d+\)|", line \d)))", RE2::Latin1);
+  static const RE2 kFoldersOfFile(R"((^|[\s"'`(\[<=])/(?:[^\s"'/]+/)+([\w.+-]+\.[A-Za-z]\w*))", RE2::Latin1);
   // An earlier release's timeouts lack their time.
+  static const RE2 kTimeOfTimeout(RE2::QuoteMeta(kBeforeTimeOfTimeout) + R"(\d+)", RE2::Latin1);
+  std::string text = reason;
+  RE2::Replace(&text, kTimeOfTimeout, "");
+  if (text.contains('/')) {
+    RE2::GlobalReplace(&text, kFoldersOfSource, R"(\1)");
+    RE2::GlobalReplace(&text, kFoldersOfFile, R"(\1\2)");
+  }
+  std::string signature;
   Split(
-      reason.starts_with("timeout:") ? reason.substr(0, reason.find(kBeforeTimeOfTimeout)) : reason, kSourceLine,
+      text, kSourceLine,
       [&](std::string_view line) { signature += line; },
       [&](std::string_view rest) { signature += WithoutNumbers(rest, for_names); });
   RE2::GlobalReplace(&signature, kAnnounced, R"(\1\2\3#)");

@@ -1,4 +1,4 @@
-#include "tools/report/signature.h"
+#include "execute/judge/signature.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -29,8 +29,21 @@ TEST(Signature, HidesVerilogsConstants) {
 
 TEST(Signature, TellsASourceLineFromACall) {
   EXPECT_EQ(SignatureOf("alu2.sv:29: mem.read(4096) at cpu.pc:80ab"), "alu2.sv:29: mem.read(#) at cpu.pc:#");
-  EXPECT_EQ(SignatureOf("%Error: rtl/top.gen:7: cpu.state(7)"), "%Error: rtl/top.gen:7: cpu.state(#)");
+  EXPECT_EQ(SignatureOf("%Error: rtl/top.gen:7: cpu.state(7)"), "%Error: top.gen:7: cpu.state(#)");
   EXPECT_EQ(SignatureOf("UVM_ERROR sb.pkg(41) @ 5: x"), "UVM_ERROR sb.pkg(41) @#: x");
+}
+
+TEST(Signature, IsTheSameInEveryCheckout) {
+  for (const char* form : {"UVM_ERROR {}/tb.sv(3) @ 40: lost", "%Error: {}/rtl/a.v:7: Verilog $stop", "no \"{}/rom.hex\""}) {
+    const auto in = [&](const char* folder) { return fmt::format(fmt::runtime(form), folder); };
+    EXPECT_EQ(CountGroups({in("/ci/nightly"), in("/home/ada/merge-request")}), 1) << form;
+  }
+  EXPECT_EQ(CountGroups({"/tb/left/valid is stuck", "/tb/right/valid is stuck"}), 2);
+}
+
+TEST(Signature, KeepsTheErrorOfATimeout) {
+  EXPECT_EQ(SignatureOf("timeout: 1 s, at tick 5, at simulated time 70, for %Error: late"),
+            "timeout: # s, at tick #, for %Error: late");
 }
 
 TEST(Signature, OneErrorIsOneGroupWhateverItsValues) {

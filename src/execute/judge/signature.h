@@ -9,6 +9,7 @@ namespace tine {
 
 // `reason` with '#' for each number, address and task, so that one bug has one signature whichever seed met it. The
 // line of a FILE:LINE is kept, since it tells bugs apart. So is a word, such as "add", that only may be hexadecimal.
+// The folders of a file are left out.
 std::string SignatureOf(const std::string& reason);
 
 // The same, with '#' only for what is surely a number. To add it to Signatures is to add `reason`.

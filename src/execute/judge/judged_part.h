@@ -1,0 +1,54 @@
+// What the judge is given: one part of a test that has ended, which is its bench, its command or one of its steps.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "data/store/file.h"
+#include "execute/judge/finding.h"
+#include "execute/judge/waivers.h"
+
+namespace tine {
+
+// A test's text, among its files.
+inline constexpr const char* kStdoutLog = "stdout.log";
+inline constexpr const char* kStderrLog = "stderr.log";
+
+// The files that the part has left, with its text.
+class JudgedFiles {
+ public:
+  virtual ~JudgedFiles() = default;
+
+  // Nothing, if there is no such file.
+  virtual Result<std::optional<std::uint64_t>> Size(const std::string& name) = 0;
+  // The bytes from `offset` to the end of its chunk.
+  virtual Result<Blob> ReadSome(const std::string& name, std::uint64_t offset) = 0;
+  virtual Result<std::vector<std::string>> Names() = 0;
+  virtual Result<FileRef> Seal(const std::string& name) = 0;
+  // It has the files that `expect` names.
+  virtual BlobSource& inputs() = 0;
+
+  // Up to `size` bytes.
+  Result<std::string> ReadPart(const std::string& name, std::uint64_t offset, std::size_t size);
+};
+
+struct JudgedPart {
+  std::string_view test;  // Its name.
+  Finding::Part part = Finding::Part::kMain;
+  bool is_command = false;  // As a step is too.
+  // Why it did not exit with 0, in the words of its runtime or its kernel.
+  std::optional<std::string> failure;
+  bool timed_out = false;
+
+  std::optional<std::string> pass, fail, excuse;
+  std::span<const Waiver> waivers;
+  std::map<std::string, FileRef> expect;
+  std::vector<std::string> logs;                      // The files to search, with its text first.
+  std::vector<std::string> unwritten_logs;            // Of those that `logs` names.
+  std::map<std::string, std::uint64_t> lines_before;  // By log: the text of earlier parts, which is to be put first.
+};
+
+}  // namespace tine
