@@ -29,6 +29,8 @@ If the whole would not save a fifth, the ordinary functions run until the next t
 
 **Ask for the assertion settings once.** Each assertion begins with a call, and so never slept. A function now keeps the answer in a variable. With that, Vortex went from about 0.8 of the ordinary build to 0.7, in runs that were not side by side.
 
+**Check each index.** [Its own entry](indices-that-leave-a-signal.md) says how.
+
 ## What was weighed and not built
 
 | Option | Why not |

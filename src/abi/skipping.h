@@ -41,7 +41,8 @@ enum Event : std::uint32_t {
   kReachedOutside = 1,  // It did something that is not known to be pure, so it must run again.
   kChangedArray = 2,
   kUsedMemory = 4,
-  kCalledOut = 8,  // Other code may have run, and changed what is exposed.
+  kCalledOut = 8,      // Other code may have run, and changed what is exposed.
+  kWroteOutside = 16,  // An index has left its signal, so that any other may have changed.
 };
 
 // `passing` points to the locals on the function's stack. No chunk that uses one of those goes to sleep.

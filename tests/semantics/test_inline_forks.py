@@ -48,6 +48,21 @@ def test_a_forest_has_one_answer_and_replays_whatever_the_heartbeat(seed, tine, 
             tine.check("replay", outcome.result["run"], "--task", step["task"])
 
 
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + 4))
+def test_trees_with_caps_have_one_answer_whatever_the_heartbeat(seed, tine, compile_program):
+    program = compile_program(FOREST.with_name("capped_forest.cc"))
+    expected = tine.run("--seed", 1, program, "--", seed, env=NEVER)
+    assert "passed\n" in expected.stdout and "a recursion of forks" in expected.stdout, expected
+    for beat in (TINY, SMALL, {}, HUGE):
+        assert tine.run("--seed", 1, program, "--", seed, env=beat).answer == expected.answer, beat
+
+
+@pytest.mark.parametrize("beat", [NEVER, {}, HUGE], ids=["never", "usual", "always"])
+def test_processor_time_leaves_out_inline_children(beat, tine, compile_program):
+    outcome = tine.run(compile_program(FOREST.with_name("capped_forest.cc")), "--", 0, "alarm", env=beat)
+    assert outcome.code == 0 and outcome.stdout.endswith("idle\n"), outcome
+
+
 TREE = r"""
 #include <tine/tine.h>
 #include <cstdio>

@@ -428,9 +428,11 @@ Result<> Attempt::TryInline(const abi::Fork& fork) {
   has_tried_inline_ = true;
   const bool is_timed = test_.list() != nullptr;
   const std::chrono::nanoseconds clock_before = is_timed ? ReadCpuClock() : cpu_clock_then_;
+  const std::chrono::nanoseconds used_before = processor_clock_.Untaken();
   std::optional<TaskResult> result =
       TRY(InlineForks::Try({stage_, task_, host_, guest_, memory_, transcriber_, files_}, fork));
-  if (is_timed) cpu_clock_then_ += ReadCpuClock() - clock_before;  // Each task has the whole timeout for itself.
+  if (is_timed) cpu_clock_then_ += ReadCpuClock() - clock_before;       // Each task has the whole timeout for itself.
+  processor_clock_.LeaveOut(processor_clock_.Untaken() - used_before);  // Its own part of that is done again.
   if (result) result_ = *std::move(result);
   ended_ = result.has_value();
   return {};

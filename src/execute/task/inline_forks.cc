@@ -1,6 +1,5 @@
 #include "execute/task/inline_forks.h"
 
-#include "abi/ticks.h"
 #include "abi/unused_heap.h"
 #include "execute/task/fork_calls.h"
 #include "execute/task/join_reports.h"
@@ -16,14 +15,11 @@ constexpr std::uint64_t kMostChildrenOfFork = 256;
 constexpr std::uint64_t kMostForked = 1 << 20;
 constexpr std::size_t kMostTextBytes = 1 << 20;
 constexpr std::size_t kMostFrees = 1 << 14;
-// So few cannot be too many under any max_ticks, unless they are deep. See NestedForks.
 constexpr std::size_t kMostSteps = 1 << 17;
-static_assert(kMostSteps < abi::MostNestedForks(0) * abi::kUsualTwigsPerDeepOne);
 
 bool MayBeInline(const abi::Fork& fork, std::size_t depth) {
-  const std::size_t most_depth = fork.max_ticks != 0 ? abi::kUsualForkDepth : abi::kMaxDepth;
   return fork.count > 0 && fork.count <= kMostChildrenOfFork && fork.first_child < kMostForked &&
-         fork.reducers.size == 0 && depth < most_depth;
+         fork.reducers.size == 0 && depth < abi::kMaxDepth;
 }
 
 // An inline task makes none, since nobody could find them.
@@ -209,6 +205,7 @@ Result<> InlineForks::OpenFork(const abi::Fork& call) {
   TakeWrites();
   Task& parent = task();
   parent.forked = call.first_child + call.count;
+  parent.nested_forks.set_max_ticks(call.max_ticks);
   parent.forks.push_back({.call = call,
                           .keep = std::move(keep),
                           .reach = {.depth = parent.reach.depth + 1, .closed = std::move(closed)},
@@ -276,8 +273,9 @@ Result<std::uint64_t> InlineForks::MergeEnded() {
       parent.merged.Add(block, std::popcount(line.stored | line.changed));
     }
     parent.steps += result.transcript.steps.size() + 1;
-    if (!parent.merged.is_little() || parent.steps > kMostSteps || parent.frees.size() > kMostFrees ||
-        parent.picks.Collide(result.picks, fork.call.first_child) ||
+    parent.nested_forks.Add(result);
+    if (!parent.merged.is_little() || parent.nested_forks.are_too_many() || parent.steps > kMostSteps ||
+        parent.frees.size() > kMostFrees || parent.picks.Collide(result.picks, fork.call.first_child) ||
         !TRY(merger.Merge(child.result->lines, result.frees))) {
       throw Promotion();
     }

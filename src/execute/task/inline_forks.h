@@ -8,6 +8,7 @@
 #include "execute/task/guest_memory.h"
 #include "execute/task/heartbeat.h"
 #include "execute/task/inline_results.h"
+#include "execute/task/nested_forks.h"
 #include "execute/task/picks.h"
 #include "execute/task/stage.h"
 #include "execute/task/task_memory.h"
@@ -65,6 +66,7 @@ class InlineForks {
     std::vector<Freed> frees;  // With those that it has merged.
     MergedSize merged;
     std::size_t steps = 0;
+    NestedForks nested_forks;
     Picks picks;
     std::optional<Bytes> answer;
 

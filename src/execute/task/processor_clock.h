@@ -22,6 +22,11 @@ class ProcessorClock {
     return used;
   }
 
+  // For time that the sandbox has spent on other tasks.
+  void LeaveOut(std::chrono::nanoseconds time) {
+    if (has_started_) zero_ += time;
+  }
+
   void BeforeCheckpoint() { untaken_at_checkpoint_ = Untaken(); }
 
  private:

@@ -13,7 +13,7 @@ target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_sources(tine_pass PRIVATE pass/copied_function.cc pass/fewer_spills.cc pass/model_functions.cc pass/signal_accesses.cc pass/debug_notes.cc pass/idle_plusargs.cc)
 target_sources(tine_pass PRIVATE pass/arguments.cc pass/counted_errors.cc pass/waveform_calls.cc pass/reseeding.cc pass/simulated_time.cc pass/time_stamp.cc)
 target_sources(tine_pass PRIVATE skip/activity.cc skip/cells.cc skip/cleanups.cc skip/description.cc skip/dispatch.cc skip/effects.cc skip/evaluations.cc skip/exposure.cc skip/grouping.cc skip/handles.cc
-               skip/helpers.cc skip/modules.cc skip/outline.cc skip/plan.cc skip/segments.cc skip/settings.cc skip/skip_idle_logic.cc skip/statements.cc)
+               skip/helpers.cc skip/library_calls.cc skip/modules.cc skip/outline.cc skip/plan.cc skip/segments.cc skip/settings.cc skip/skip_idle_logic.cc skip/statements.cc skip/stray_writes.cc)
 target_include_directories(tine_pass SYSTEM PRIVATE ${LLVM_DIR}/include)
 target_compile_options(tine_pass PRIVATE -Wall -Wextra -Werror -Wno-missing-field-initializers)
 set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OUTPUT_DIRECTORY ${SUPPORT_DIR}

@@ -111,6 +111,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   } else {
     CallNode(Call::kFork, call);
   }
+  WakeAllLogic();
 }
 
 void Retire(Fork& fork) {

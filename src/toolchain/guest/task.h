@@ -69,6 +69,8 @@ struct ThisTask {
   CommonHeap::Cursor common_cursor;
   std::int64_t break_growth_bytes = 0;  // By itself and by those that it has joined. The heap has been charged.
 
+  bool has_destroyed_model = false;  // Or one that it joined has. See skip/skipping.h.
+
   Range spare_indices;  // See stream_indices.h.
   std::uint64_t indices_granted = 0;
   std::uint64_t children_forked = 0;

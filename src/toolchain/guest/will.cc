@@ -18,6 +18,7 @@
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/reseeding.h"
+#include "toolchain/guest/skip/skipping.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/thread_keys.h"
 #include "toolchain/guest/will_items.h"
@@ -30,7 +31,8 @@ struct Header {
   std::int64_t allocated_bytes = 0;
   std::int64_t break_growth_bytes = 0;  // Part of those.
   RandomnessUsed randomness;
-  std::uint64_t has_failed = 0;
+  std::uint32_t has_failed = 0;
+  std::uint32_t has_destroyed_model = 0;
 };
 
 // What a child leaves even if it fails, since none of it refers to memory.
@@ -94,15 +96,18 @@ struct LibraryChanges {
   PrivateVector<FileBufferChange> file_buffers;
   PrivateVector<Address> locales;
   PrivateVector<std::uint64_t> thread_keys;
+  bool has_destroyed_model = false;
   std::optional<RandomnessUsed> randomness = RandomnessForParent();
 
-  bool empty() const { return file_buffers.empty() && locales.empty() && thread_keys.empty() && !randomness; }
+  bool empty() const {
+    return file_buffers.empty() && locales.empty() && thread_keys.empty() && !has_destroyed_model && !randomness;
+  }
 };
 
 LibraryChanges FindLibraryChanges() {
   const Fork& origin = *task.origin;
   if (!origin.keeps_heap) return {};
-  return {FileBufferChanges(), OwnLocales(), KeptThreadKeys()};
+  return {FileBufferChanges(), OwnLocales(), KeptThreadKeys(), task.has_destroyed_model};
 }
 
 // What the parent must know of the child's files: memory that refers to them comes with the join, and the node merges
@@ -156,7 +161,8 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
                                                 ? break_growth_bytes
                                                 : task.origin->heap_budget_bytes - task.heap.budget_bytes(),
                          .break_growth_bytes = break_growth_bytes,
-                         .randomness = library.randomness.value_or(RandomnessUsed())};
+                         .randomness = library.randomness.value_or(RandomnessUsed()),
+                         .has_destroyed_model = library.has_destroyed_model ? 1U : 0U};
   Append(will.message, std::span(&header, 1));
   AppendList<Range>(will.message, opened);
   AppendList<Range>(will.message, legacy.kept_blocks);
@@ -203,6 +209,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   const auto kept_blocks = ConsumeList<Range>(message);
   task.heap.space().Adopt(kept_blocks, ConsumeList<Range>(message));
   AdoptRandomness(header.randomness);
+  if (header.has_destroyed_model != 0) AdoptEndOfModel();
   task.heap.Charge(header.allocated_bytes);
   task.break_growth_bytes += header.break_growth_bytes;
   const auto freed = ConsumeList<Address>(message);

@@ -15,6 +15,9 @@ constexpr std::uint64_t kMostComparedBytes = 2048;
 // Past this, comparing the one entry that is written beats comparing the array.
 constexpr std::uint64_t kMostWholeArrayBytes = 64;
 constexpr int kMostChoices = 256;
+constexpr std::uint64_t kVectorWordBytes = 4;
+// Verilator checks where a select begins, and all of a wide one that it reads. One that it writes may be any width.
+constexpr std::uint64_t kMostReadOverhangBytes = 8;
 
 // 0 unless it is plain data.
 std::uint64_t WordBytes(llvm::Type* type) {
@@ -26,11 +29,14 @@ std::uint64_t WordBytes(llvm::Type* type) {
 
 }  // namespace
 
-// C++ keeps an index within its array, so what follows the first variable index stays in the same object.
 struct Cells::Address {
   llvm::Value* base = nullptr;
-  std::int64_t offset_bytes = 0;  // Up to that index.
-  bool is_indexed = false;
+  std::int64_t offset_bytes = 0;  // Up to the first variable index.
+  llvm::GetElementPtrInst* last_index = nullptr;
+  std::int64_t later_bytes = 0;  // After that.
+  bool picks_word = false;       // Some index may be among the words of a wide vector.
+
+  bool is_indexed() const { return last_index != nullptr; }
 };
 
 // A member of a module, or a local variable.
@@ -54,11 +60,18 @@ bool Cells::Trace(llvm::Value* value, Address address, llvm::SmallVectorImpl<Add
     llvm::APInt constant(64, 0);
     if (!element->isInBounds() || !element->collectOffset(function_.getDataLayout(), 64, strides, constant))
       return false;
-    if (!strides.empty()) address = {.is_indexed = true};
+    if (!strides.empty()) {
+      const std::int64_t later_bytes = std::exchange(address.offset_bytes, 0);
+      if (!address.is_indexed())
+        address = {.last_index = cast<llvm::GetElementPtrInst>(element), .later_bytes = later_bytes};
+      address.picks_word |= llvm::is_contained(llvm::make_second_range(strides), kVectorWordBytes);
+    }
     address.offset_bytes += constant.getSExtValue();
     value = element->getPointerOperand();
   }
   if (depth > kMostChoices || found.size() > kMostChoices) return false;
+  // An index can be checked against only one object.
+  if (address.is_indexed() && llvm::isa<llvm::PHINode, llvm::SelectInst>(value)) return false;
   const auto trace = [&](llvm::Value* choice) { return Trace(choice, address, found, depth + 1); };
   if (auto* choice = dyn_cast<llvm::PHINode>(value)) return llvm::all_of(choice->incoming_values(), trace);
   if (auto* choice = dyn_cast<llvm::SelectInst>(value))
@@ -124,6 +137,15 @@ CellId Cells::CellOf(const Object& object, std::uint64_t offset_bytes, std::uint
   return entry->second;
 }
 
+void Cells::AddCells(const Object& object, std::uint64_t begin, std::uint64_t end,
+                     llvm::SmallVectorImpl<CellId>& cells) {
+  const Member& member = object.member;
+  if (member.size_bytes > kMostComparedBytes) return cells.push_back(CellOf(object, 0, 1));
+  for (std::uint64_t at = begin - (begin % member.word_bytes); at < end; at += member.word_bytes) {
+    cells.push_back(CellOf(object, at, member.word_bytes));
+  }
+}
+
 Target Cells::Find(llvm::Value* address, std::optional<std::uint64_t> size_bytes) {
   llvm::SmallVector<Address, 1> choices;
   if (!Trace(address, {}, choices)) return {.kind = Target::kUnknown};
@@ -138,28 +160,47 @@ Target Cells::Find(llvm::Value* address, std::optional<std::uint64_t> size_bytes
       continue;
     }
     if (object->offset_bytes + size_bytes.value_or(0) > member.size_bytes) return {.kind = Target::kUnknown};
-    if (member.size_bytes > kMostComparedBytes) {
-      target.cells.push_back(CellOf(*object, 0, 1));
-      continue;
+    if (choice.is_indexed()) {
+      const auto least = static_cast<std::int64_t>(choice.offset_bytes - object->offset_bytes - choice.later_bytes);
+      const auto room = static_cast<std::int64_t>(member.size_bytes - size_bytes.value_or(1));
+      target.bounds.push_back({choice.last_index, least, least + room, object->local});
     }
-    const bool is_whole = choice.is_indexed || !size_bytes;
+    const bool is_whole = choice.is_indexed() || !size_bytes;
     const std::uint64_t begin = is_whole ? 0 : object->offset_bytes;
     const std::uint64_t end = is_whole ? member.size_bytes : begin + *size_bytes;
-    for (std::uint64_t at = begin - (begin % member.word_bytes); at < end; at += member.word_bytes) {
-      target.cells.push_back(CellOf(*object, at, member.word_bytes));
-    }
-    if (choices.size() != 1) continue;
+    AddCells(*object, begin, end, target.cells);
+    if (choices.size() != 1 || member.size_bytes > kMostComparedBytes) continue;
     target.is_exact = !is_whole && begin % member.word_bytes == 0 && end % member.word_bytes == 0;
-    target.is_array_entry = choice.is_indexed && member.size_bytes > kMostWholeArrayBytes && member.type != nullptr &&
+    target.is_array_entry = choice.is_indexed() && member.size_bytes > kMostWholeArrayBytes && member.type != nullptr &&
                             member.type->getName().starts_with("VlUnpacked") &&
                             !whole_arrays_.contains(target.cells.front());
   }
   return target;
 }
 
+llvm::SmallVector<CellId> Cells::Neighbours(llvm::Value* address, bool is_written) {
+  llvm::SmallVector<Address, 1> choices;
+  llvm::SmallVector<CellId> found;
+  if (!Trace(address, {}, choices)) return found;
+  for (const Address& choice : choices) {
+    std::optional<Object> object = choice.picks_word ? ObjectAt(choice) : std::nullopt;
+    if (!object || object->local != nullptr || object->member.word_bytes == 0) continue;
+    const std::uint64_t begin = object->member.offset_bytes + object->member.size_bytes;
+    const std::uint64_t widest = Modules::WidestVectorBytes(object->member.type);
+    const std::uint64_t end = begin + (is_written ? widest : std::min(widest, kMostReadOverhangBytes));
+    const std::vector<Member>& members = *scopes_[object->scope].members;
+    auto next = std::ranges::lower_bound(members, begin, {}, &Member::offset_bytes);
+    for (; next != members.end() && next->offset_bytes < end; ++next) {
+      object->member = *next;
+      if (next->word_bytes != 0) AddCells(*object, 0, std::min(next->size_bytes, end - next->offset_bytes), found);
+    }
+  }
+  return found;
+}
+
 std::optional<abi::skip::Scope> Cells::FixedPlace(llvm::Value* address) {
   llvm::SmallVector<Address, 1> choices;
-  if (!Trace(address, {}, choices) || choices.size() != 1 || choices.front().is_indexed) return std::nullopt;
+  if (!Trace(address, {}, choices) || choices.size() != 1 || choices.front().is_indexed()) return std::nullopt;
   const auto offset_bytes = static_cast<std::uint64_t>(choices.front().offset_bytes);
   if (choices.front().base == function_.getArg(0)) return abi::skip::Scope{abi::skip::Scope::kSelf, offset_bytes, 0};
   auto* load = dyn_cast<llvm::LoadInst>(choices.front().base);

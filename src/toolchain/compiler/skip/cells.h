@@ -29,6 +29,15 @@ struct Scope {
   const std::vector<Member>* members;  // The function's locals go by those of its own module.
 };
 
+// No variable index is trusted: Verilator lets a part-select hang over its signal's end. An access is within its
+// object if the steps up to `index` add up to between `least_bytes` and `most_bytes`.
+struct Bound {
+  llvm::GetElementPtrInst* index;  // The last step whose size varies.
+  std::int64_t least_bytes;
+  std::int64_t most_bytes;
+  llvm::AllocaInst* local;  // The object, if it is one.
+};
+
 struct Target {
   enum Kind : std::uint8_t {
     kCells,    // These, or none if it is constant.
@@ -37,8 +46,9 @@ struct Target {
   };
   Kind kind = kCells;
   llvm::SmallVector<CellId, 2> cells;
-  bool is_exact = false;        // It is those cells in full.
-  bool is_array_entry = false;  // It is a small part of a large array.
+  llvm::SmallVector<Bound, 1> bounds;  // The cells are right only within these.
+  bool is_exact = false;               // It is those cells in full.
+  bool is_array_entry = false;         // It is a small part of a large array.
 };
 
 // For one function, after Helpers::ExposeAddresses.
@@ -50,6 +60,8 @@ class Cells {
 
   // Without a size, the access may reach all of the signal or variable that the address is in.
   Target Find(llvm::Value* address, std::optional<std::uint64_t> size_bytes);
+  // The signals after that address's own which a part-select may reach.
+  llvm::SmallVector<CellId> Neighbours(llvm::Value* address, bool is_written);
   // The name of the member that it points into, if any.
   llvm::StringRef MemberName(llvm::Value* address);
 
@@ -77,6 +89,7 @@ class Cells {
   std::optional<Object> ObjectAt(const Address& address);
   std::uint32_t ScopeOf(std::int64_t base, std::uint64_t offset, const llvm::DICompositeType& type,
                         llvm::StringRef name);
+  void AddCells(const Object& object, std::uint64_t begin, std::uint64_t end, llvm::SmallVectorImpl<CellId>& cells);
   CellId CellOf(const Object& object, std::uint64_t offset_bytes, std::uint64_t size_bytes);
 
   llvm::Function& function_;

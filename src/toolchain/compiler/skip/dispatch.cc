@@ -49,6 +49,18 @@ SharedLocals ShareLocals(llvm::Function& function, llvm::ArrayRef<const Chunk*> 
   return shared;
 }
 
+// A part-select that is written past a variable's end must not land in another.
+void LeaveRoomAfterLocals(llvm::ArrayRef<const Chunk*> chunks) {
+  for (const Chunk* chunk : chunks) {
+    for (const Step& step : *chunk) {
+      for (const Bound& bound : step.effects.write_bounds) {
+        if (bound.local != nullptr)
+          bound.local->setOperand(0, llvm::ConstantInt::get(bound.local->getArraySize()->getType(), 2));
+      }
+    }
+  }
+}
+
 bool IsFlat(const llvm::Function& function, const std::vector<Segment>& segments, const SharedLocals& shared) {
   if (shared.passing.size_bytes != 0 || !llvm::all_of(llvm::drop_begin(segments), std::mem_fn(&Segment::follows_last)))
     return false;
@@ -120,6 +132,7 @@ bool IsCut(const llvm::Function& function) { return function.hasFnAttribute(kCut
 void Dispatch(llvm::Function& ordinary, llvm::Function& cut, const std::vector<Segment>& segments, const Cells& cells) {
   std::vector<const Chunk*> chunks;
   for (const Segment& segment : segments) llvm::append_range(chunks, llvm::make_pointer_range(segment.chunks));
+  LeaveRoomAfterLocals(chunks);
   const SharedLocals shared = ShareLocals(cut, chunks, cells);
   std::vector<llvm::Function*> outlined;
   for (const Chunk* chunk : chunks) outlined.push_back(Outline(cut, *chunk, outlined.size(), cells, shared));

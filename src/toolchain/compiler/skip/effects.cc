@@ -55,8 +55,8 @@ class Reader {
     effects_.sure_writes = written_;
     effects_.always_reaches &= statement.guards.empty();
     effects_.weight *= (has_loop_ ? kTurnsOfLoop : 1) * (statement.guards.empty() ? 1 : kShareOfBranch);
-    for (const auto set :
-         {&Effects::reads, &Effects::early_reads, &Effects::writes, &Effects::plain_writes, &Effects::array_writes}) {
+    for (const auto set : {&Effects::reads, &Effects::early_reads, &Effects::writes, &Effects::plain_writes,
+                           &Effects::array_writes, &Effects::stray_reads, &Effects::stray_writes}) {
       SortOut(effects_.*set);
     }
     return std::move(effects_);
@@ -131,6 +131,9 @@ class Reader {
       Reaches(instruction, target.kind == Target::kOpaque ? Reach::kLooks : Reach::kAnything);
     }
     NoteMemory(instruction, target);
+    llvm::append_range(effects_.read_bounds, target.bounds);
+    if (!target.bounds.empty())
+      llvm::append_range(effects_.stray_reads, cells_.Neighbours(address, /*is_written=*/false));
     for (const CellId cell : target.cells) {
       effects_.reads.push_back(cell);
       if (!std::ranges::binary_search(written_, cell)) effects_.early_reads.push_back(cell);
@@ -145,6 +148,9 @@ class Reader {
     }
     effects_.writers.push_back(&instruction);
     llvm::append_range(effects_.writes, target.cells);
+    llvm::append_range(effects_.write_bounds, target.bounds);
+    if (!target.bounds.empty())
+      llvm::append_range(effects_.stray_writes, cells_.Neighbours(address, /*is_written=*/true));
     // A loop's scratch array may change on the way and end as it was. Compared by store, it would never sleep.
     if (NoteMemory(instruction, target) || (target.is_array_entry && !has_loop_ && isa<llvm::StoreInst>(instruction))) {
       effects_.array_stores.push_back({&instruction, target.cells, is_on_every_path_});

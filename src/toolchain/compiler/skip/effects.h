@@ -29,11 +29,16 @@ struct Effects {
   std::vector<CellId> sure_writes;   // In full, on every path.
   std::vector<CellId> plain_writes;  // Those of `writes` that the runtime is to compare.
   std::vector<CellId> array_writes;  // Those of `writes` that `array_stores` make.
+  // What it uses only if a part-select hangs over. These keep its place among statements, and wake nothing.
+  std::vector<CellId> stray_reads;
+  std::vector<CellId> stray_writes;
   Reach reach = Reach::kNothing;
   bool always_reaches = false;
   double weight = 0;  // About how many instructions it runs.
 
   std::vector<llvm::Instruction*> reaching;
+  std::vector<Bound> read_bounds;
+  std::vector<Bound> write_bounds;
   std::vector<ArrayStore> array_stores;
   std::vector<llvm::Instruction*> memory_uses;
   std::vector<llvm::Instruction*> writers;  // All whose writes are in `writes`.

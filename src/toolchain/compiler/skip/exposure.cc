@@ -12,6 +12,8 @@
 #include "abi/skipping.h"
 #include "toolchain/compiler/pass/runtime_calls.h"
 #include "toolchain/compiler/skip/handles.h"
+#include "toolchain/compiler/skip/library_calls.h"
+#include "toolchain/compiler/skip/stray_writes.h"
 
 namespace tine::skip {
 namespace {
@@ -20,30 +22,6 @@ using abi::skip::Exposed;
 using llvm::dyn_cast;
 using llvm::Instruction;
 using llvm::isa;
-
-// What may happen through an address. Each includes the last.
-enum class Fate : std::uint8_t { kRead, kWritten, kKept };
-
-// What Verilator's library does with an address, by the function's mangled name. It keeps none of these.
-std::optional<Fate> FateInLibrary(llvm::StringRef name) {
-  static const llvm::Regex kReader(
-      "^_ZN(8WDataInPC|K6VlWide|K10VlUnpacked|20VerilatedTraceBuffer|18VerilatedSerialize)|^_Z(L?[0-9]+VL_F?WRITEF|"
-      "lsR18VerilatedSerialize)");
-  static const llvm::Regex kWriter(
-      "^_ZL?[0-9]+VL_|^_ZN(9WDataOutPC|6VlWide|10VlUnpacked|12VlTriggerVec|20VerilatedDeserialize)|^_"
-      "ZrsR20VerilatedDeserialize");
-  // The newest Verilators generate these, which take an array or a structure by constant reference and dump it.
-  static const llvm::Regex kTracer("___024root__trace_(full|chg)_dtype____[0-9]+P");
-  if (kReader.match(name) || kTracer.match(name)) return Fate::kRead;
-  return kWriter.match(name) ? std::optional(Fate::kWritten) : std::nullopt;
-}
-
-// It only returns an address within its object.
-bool IsAccessor(llvm::StringRef name) {
-  static const llvm::Regex kAccessor(
-      "^_ZNK?(6VlWide|10VlUnpacked|12VlTriggerVec)I.*E(ixE[im]|2atEm|4dataEv|cvPK?jEv)$");
-  return kAccessor.match(name);
-}
 
 bool SetsModelUp(const llvm::Function& function) {
   static const llvm::Regex kName(
@@ -66,6 +44,7 @@ class Lister {
       if (entry->second != 0) AddMember(*member, entry->second, 0);
     }
     if (has_set_up_) WakeAllThroughout(function);
+    for (const IndexedWrite& write : std::exchange(indexed_writes_, {})) WakeAllIfOutside(write);
   }
 
   std::vector<Exposed> Merged() const {
@@ -88,7 +67,7 @@ class Lister {
   const Callee& Describe(const llvm::CallBase& call) {
     const llvm::Value* callee = call.getCalledOperand();
     const auto [entry, is_new] = callees_.try_emplace(callee);
-    if (is_new) entry->second = {IsAccessor(callee->getName()), FateInLibrary(callee->getName())};
+    if (is_new) entry->second = {IsAccessorInLibrary(callee->getName()), FateInLibrary(callee->getName())};
     return entry->second;
   }
 
@@ -113,7 +92,10 @@ class Lister {
     if (fate == Fate::kWritten && sets_up_) {
       has_set_up_ = true;
     } else if (fate != Fate::kRead) {
-      exposed_.emplace(module_class, begin, begin + layout_.getTypeAllocSize(type));
+      const StrayWrites strays = FindStrayWrites(member, known_.writers);
+      llvm::append_range(indexed_writes_, strays.indexed);
+      exposed_.emplace(module_class, begin, begin + layout_.getTypeAllocSize(type) + strays.overhang_bytes);
+      if (strays.may_be_anywhere) exposed_.emplace(module_class, 0, UINT64_MAX);
     }
   }
 
@@ -157,6 +139,7 @@ class Lister {
   llvm::DenseMap<llvm::Type*, std::uint64_t> classes_;  // 0 for one that is no module.
   llvm::DenseMap<const llvm::Value*, Callee> callees_;
   std::set<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>> exposed_;
+  std::vector<IndexedWrite> indexed_writes_;  // Of this function.
   bool sets_up_ = false;
   bool has_set_up_ = false;
 };

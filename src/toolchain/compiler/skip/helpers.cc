@@ -4,6 +4,7 @@
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
+#include <llvm/Support/Regex.h>
 #include <llvm/Transforms/Scalar/SROA.h>
 #include <llvm/Transforms/Utils/Cloning.h>
 
@@ -160,7 +161,7 @@ void Helpers::ExposeAddresses(llvm::Function& function) {
     if (ReplaceClearing(*call)) continue;
     const Reading* reading = ReadIfListed(*call);
     if (reading == nullptr || !reading->is_flat) continue;
-    if (IsAccessor(*call->getCalledFunction())) {
+    if (IsAccessor(*call->getCalledFunction()) || IsWideSelect(call->getCalledFunction()->getName())) {
       Inline(*call);
     } else if (reading->returned_argument) {
       call->replaceAllUsesWith(call->getArgOperand(*reading->returned_argument));
@@ -176,6 +177,11 @@ void Helpers::ExposeAddresses(llvm::Function& function) {
   for (Instruction* pin : pins) pin->insertBefore(function.getEntryBlock().getTerminator());
   RemoveVariables(function);
   for (Instruction* pin : pins) pin->eraseFromParent();
+}
+
+bool IsWideSelect(llvm::StringRef name) {
+  static const llvm::Regex kName("^_ZL?[0-9]+VL_(SEL|BITSEL|SELASSIGN|ASSIGNSEL|ASSIGNBIT)_[IQ]*W");
+  return kName.match(name);
 }
 
 bool IsConstantData(const llvm::Value& object) {

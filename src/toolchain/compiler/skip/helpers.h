@@ -19,8 +19,9 @@ class Helpers {
  public:
   explicit Helpers(llvm::FunctionAnalysisManager& analyses) : analyses_(analyses) {}
 
-  // Makes each address in a model's function a plain sum, by inlining accessors and removing the variables that only
-  // hold pointers. The function's other variables stay in memory, so that its statements share no values.
+  // Makes each address in a model's function a plain sum, by inlining accessors and wide selects, and removing the
+  // variables that only hold pointers. The function's other variables stay in memory, so that its statements share no
+  // values.
   void ExposeAddresses(llvm::Function& function);
 
   // Whether it is known to call nothing else.
@@ -44,6 +45,10 @@ class Helpers {
   std::map<const llvm::Function*, Reading> readings_;
   llvm::DenseMap<const llvm::Function*, bool> is_listed_;
 };
+
+// Whether the function of that mangled name reads or writes a part-select of a wide vector, which may hang over its
+// end.
+bool IsWideSelect(llvm::StringRef name);
 
 // Whether nothing ever writes to it.
 bool IsConstantData(const llvm::Value& object);

@@ -46,6 +46,19 @@ std::uint64_t Modules::WordBytes(const DIType* type) {
   return word_bytes_[type] = least.value_or(0);
 }
 
+std::uint64_t Modules::WidestVectorBytes(const DIType* type) {
+  const auto* composite = dyn_cast_or_null<DICompositeType>(Bare(type));
+  if (composite == nullptr) return 0;
+  if (composite->getName().starts_with("VlWide<")) return composite->getSizeInBits() / 8;
+  std::uint64_t most = WidestVectorBytes(composite->getBaseType());
+  for (const llvm::DINode* element : composite->getElements()) {
+    const auto* part = dyn_cast_or_null<DIDerivedType>(element);
+    if (part != nullptr && part->getTag() == dwarf::DW_TAG_member && !part->isStaticMember())
+      most = std::max(most, WidestVectorBytes(part->getBaseType()));
+  }
+  return most;
+}
+
 void Modules::AddMembers(const DICompositeType& type, std::uint64_t offset_bytes, std::vector<Member>& members) {
   for (const llvm::DINode* element : type.getElements()) {
     const auto* entry = dyn_cast_or_null<DIDerivedType>(element);

@@ -23,6 +23,9 @@ class Modules {
   const std::vector<Member>& MembersOf(const llvm::DICompositeType& type);
   const Member* MemberAt(const llvm::DICompositeType& type, std::uint64_t offset_bytes);
 
+  // Of the widest packed vector in it that has several words. A select from one can hang over its end. Else 0.
+  static std::uint64_t WidestVectorBytes(const llvm::DIType* type);
+
   // Null unless the type is a module's class.
   const llvm::DICompositeType* AsModule(const llvm::DIType* type);
   // What the member points to, if Verilator sets it once: to a module within this one, or to the table of them all.

@@ -1,5 +1,6 @@
 #include "toolchain/compiler/skip/outline.h"
 
+#include <llvm/Analysis/Utils/Local.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
@@ -16,6 +17,19 @@ using llvm::Instruction;
 using llvm::Value;
 
 constexpr llvm::StringLiteral kChunkAttribute = "tine-chunk";
+
+Value* IsOutside(llvm::IRBuilder<>& builder, const Bound& bound) {
+  Value* offset = builder.getInt64(-bound.least_bytes);
+  for (llvm::User* step = bound.index; step != nullptr; step = dyn_cast<llvm::GEPOperator>(step->getOperand(0))) {
+    offset = builder.CreateAdd(
+        offset, llvm::emitGEPOffset(&builder, bound.index->getDataLayout(), step, /*NoAssumptions=*/true));
+  }
+  return builder.CreateICmpUGT(offset, builder.getInt64(bound.most_bytes - bound.least_bytes));
+}
+
+bool MayHavePadding(const llvm::Type* type) {
+  return type->getNumContainedTypes() > 1 || llvm::any_of(type->subtypes(), MayHavePadding);
+}
 
 class Outliner {
  public:
@@ -101,7 +115,21 @@ class Outliner {
     builder_.SetInsertPoint(blocks.back());
   }
 
+  void AddEvents(llvm::IRBuilder<>& builder, Value* bits) {
+    builder.CreateStore(builder.CreateOr(builder.CreateLoad(builder.getInt32Ty(), events_), bits), events_);
+  }
+
+  // The optimiser removes each check that it can prove needless.
+  void CheckBounds(const std::vector<Bound>& bounds, std::uint32_t event) {
+    for (const Bound& bound : bounds) {
+      llvm::IRBuilder<> builder(bound.index);
+      AddEvents(builder, builder.CreateSelect(IsOutside(builder, bound), builder.getInt32(event), builder.getInt32(0)));
+    }
+  }
+
   void ReportEvents(const Effects& effects) {
+    CheckBounds(effects.read_bounds, abi::skip::kReachedOutside);
+    CheckBounds(effects.write_bounds, abi::skip::kWroteOutside);
     const auto report = [&](Instruction* before, std::uint32_t event, llvm::StoreInst* if_changes = nullptr) {
       llvm::IRBuilder<> builder(before);
       Value* bit = builder.getInt32(event);
@@ -111,7 +139,7 @@ class Outliner {
             builder.CreateAlignedLoad(fresh->getType(), if_changes->getPointerOperand(), if_changes->getAlign());
         bit = builder.CreateSelect(builder.CreateICmpNE(old, fresh), bit, builder.getInt32(0));
       }
-      builder.CreateStore(builder.CreateOr(builder.CreateLoad(builder.getInt32Ty(), events_), bit), events_);
+      AddEvents(builder, bit);
     };
     const std::uint32_t reach =
         abi::skip::kReachedOutside | (effects.reach == Reach::kAnything ? abi::skip::kCalledOut : 0);
@@ -144,6 +172,12 @@ class Outliner {
     for (llvm::Use& operand : copy->operands()) operand.set(OwnVersionOf(operand));
     copy->insertBefore(local != nullptr ? events_ : start_);
     copy->setDebugLoc({});
+    // Or a copy of it would take the stack's leftovers into a signal, which would then seem to change.
+    if (local != nullptr && MayHavePadding(local->getAllocatedType())) {
+      llvm::IRBuilder<> builder(start_);
+      builder.CreateMemSet(copy, builder.getInt8(0), *local->getAllocationSize(whole_.getDataLayout()),
+                           local->getAlign());
+    }
     return own_[source] = copy;
   }
 

@@ -28,6 +28,12 @@ class Dependences {
       if (history.was_replaced && history.writer >= 0 && !renews_setting) work.partners.push_back(history.writer);
       Write(statement, history, work);
     }
+    for (const CellId cell : effects.stray_reads) Read(statement, histories_[representatives_[cell]], work);
+    for (const CellId cell : effects.stray_writes) {
+      History& history = histories_[representatives_[cell]];
+      FollowAllUses(history, work);
+      history.stray_writer = statement;
+    }
     const auto is_signal = [&](CellId cell) { return cells_[cell].local == nullptr; };
     if (effects.reach == Reach::kAnything) {
       Write(statement, outside_, work);
@@ -45,18 +51,29 @@ class Dependences {
  private:
   struct History {
     int writer = -1;
-    std::vector<int> readers;  // Since then.
+    int stray_writer = -1;
+    std::vector<int> readers;  // Since the later of those.
     bool was_replaced = false;
   };
 
+  static void FollowWriters(const History& history, Work& work) {
+    for (const int writer : {history.writer, history.stray_writer}) {
+      if (writer >= 0) work.after.push_back(writer);
+    }
+  }
+
+  static void FollowAllUses(History& history, Work& work) {
+    FollowWriters(history, work);
+    llvm::append_range(work.after, std::exchange(history.readers, {}));
+  }
+
   static void Read(int statement, History& history, Work& work) {
-    if (history.writer >= 0) work.after.push_back(history.writer);
+    FollowWriters(history, work);
     history.readers.push_back(statement);
   }
 
   static void Write(int statement, History& history, Work& work) {
-    if (history.writer >= 0) work.after.push_back(history.writer);
-    llvm::append_range(work.after, std::exchange(history.readers, {}));
+    FollowAllUses(history, work);
     history.writer = statement;
   }
 

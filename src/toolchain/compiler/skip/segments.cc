@@ -58,23 +58,29 @@ void GiveEachItsOwnDeadEnd(llvm::Function& function) {
   }
 }
 
+void DropNotesOnVariables(llvm::Function& function) {
+  for (Instruction& instruction : llvm::make_early_inc_range(llvm::instructions(function))) {
+    instruction.dropDbgRecords();
+    instruction.setMetadata(llvm::LLVMContext::MD_DIAssignID, nullptr);
+    if (instruction.isLifetimeStartOrEnd()) instruction.eraseFromParent();
+  }
+}
+
 // Leaves an entry block that only has the variables and finds the table of modules.
 void Tidy(llvm::Function& function, Helpers& helpers, Cells& cells) {
-  for (Instruction& instruction : llvm::make_early_inc_range(llvm::instructions(function))) {
+  for (Instruction& instruction : llvm::instructions(function)) {
     for (llvm::DbgVariableRecord& record : llvm::filterDbgVars(instruction.getDbgRecordRange())) {
       auto* local =
           llvm::dyn_cast_or_null<llvm::AllocaInst>(record.isDbgAssign() ? record.getAddress() : record.getValue());
       if (local != nullptr) cells.Name(*local, record.getVariable()->getName());
     }
-    instruction.dropDbgRecords();
-    instruction.setMetadata(llvm::LLVMContext::MD_DIAssignID, nullptr);
-    if (instruction.isLifetimeStartOrEnd()) instruction.eraseFromParent();
   }
+  DropNotesOnVariables(function);
   DetachCleanups(function, helpers);
   GiveEachItsOwnDeadEnd(function);
   llvm::EliminateUnreachableBlocks(function);
   helpers.ExposeAddresses(function);
-  for (Instruction& instruction : llvm::instructions(function)) instruction.dropDbgRecords();
+  DropNotesOnVariables(function);
   BasicBlock& entry = function.getEntryBlock();
   BasicBlock* body = entry.splitBasicBlock(entry.getFirstNonPHIOrDbgOrAlloca());
   for (Instruction& instruction : llvm::make_early_inc_range(*body)) {

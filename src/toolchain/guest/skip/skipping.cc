@@ -3,6 +3,7 @@
 #include "toolchain/guest/skip/pace.h"
 #include "toolchain/guest/skip/sleepers.h"
 #include "toolchain/guest/skip/turn.h"
+#include "toolchain/guest/task.h"
 #include "toolchain/guest/ticks.h"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
@@ -29,6 +30,21 @@ constinit std::uint64_t depth = 0;
 constinit std::uint64_t evaluations = 0;
 constinit std::uint64_t next_plan = Pace::kBeforeFirstTrial;
 constinit std::uint64_t next_duty = 0;
+
+// Some instance may have no model. A join may come in the midst of a turn, so they are forgotten only between those.
+constinit bool has_stale_instances = false;
+
+void ForgetInstances(abi::Address begin, std::uint64_t size_bytes) {
+  if (!logic.made()) return;
+  const UncountedWork uncounted;
+  std::erase_if(logic->instances, [&](const auto& entry) {
+    if (entry.second.module - begin >= size_bytes) return false;
+    *entry.second.function.last_instance = nullptr;
+    logic->is_wired = false;
+    WakeAllLogic();
+    return true;
+  });
+}
 
 [[gnu::noinline]] Instance& FindOrMake(const Function& function, abi::Address module) {
   const UncountedWork uncounted;
@@ -82,6 +98,7 @@ bool EndTrial(bool insists) {
   const UncountedWork uncounted;
   const bool insists = asked_audit_period != 0;
   const bool was_on = std::exchange(__tine_skip_is_on, false);
+  if (std::exchange(has_stale_instances, false)) ForgetInstances(0, UINT64_MAX);
   if (was_on && !turns.are_trusted() && !insists) {
     next_duty = evaluations + Pace::AfterDisturbance(evaluations, logic->is_wired);
     return;
@@ -133,15 +150,8 @@ void __tine_skip_run(const Function& function, std::uint64_t segment, abi::Addre
 void __tine_skip_wake_all() { WakeAllLogic(); }
 
 void __tine_skip_forget(abi::Address begin, std::uint64_t size_bytes) {
-  if (!logic.made()) return;
-  const UncountedWork uncounted;
-  std::erase_if(logic->instances, [&](const auto& entry) {
-    if (entry.second.module - begin >= size_bytes) return false;
-    *entry.second.function.last_instance = nullptr;
-    logic->is_wired = false;
-    WakeAllLogic();
-    return true;
-  });
+  task.has_destroyed_model = true;
+  ForgetInstances(begin, size_bytes);
 }
 
 }  // extern "C"
@@ -150,3 +160,8 @@ void __tine_skip_forget(abi::Address begin, std::uint64_t size_bytes) {
 }  // namespace tine::guest::skip
 
 void tine::guest::WakeAllLogic() { ++__tine_skip_epoch; }
+
+void tine::guest::AdoptEndOfModel() {
+  task.has_destroyed_model = skip::has_stale_instances = true;
+  WakeAllLogic();
+}

@@ -3,8 +3,11 @@
 
 namespace tine::guest {
 
-// After memory has changed in some way that the program's code does not show, as at a join. A child starts with this
-// too, so that it makes, and marks, every store that the ordinary build would.
+// After memory has changed in some way that the program's code does not show, as at a join. Both sides of a fork go on
+// from this too, so that each makes, and marks, every store that the ordinary build would.
 void WakeAllLogic();
+
+// A joined child has destroyed some model, which may have been this task's.
+void AdoptEndOfModel();
 
 }  // namespace tine::guest

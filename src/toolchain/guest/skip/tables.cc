@@ -112,11 +112,11 @@ void Tables::Fill(const Wiring& wiring, const Sleepers& sleepers) {
       }
       details.array_readers = std::span(readers_).subspan(first);
       details.written_watches = ListWatches(node.exposed_written);
-      details.waking_events = abi::skip::kReachedOutside | abi::skip::kChangedArray |
+      details.waking_events = abi::skip::kReachedOutside | abi::skip::kChangedArray | abi::skip::kWroteOutside |
                               (node.uses_exposed_memory ? abi::skip::kUsedMemory : 0);
       chunk.flags_after_run = may_sleep ? ~(1ULL << (i % kFlagsPerWord)) : ~0ULL;
       chunk.runs = 0;
-      chunk.heeded_events = (may_sleep ? details.waking_events : 0) |
+      chunk.heeded_events = (may_sleep ? details.waking_events : abi::skip::kWroteOutside) |
                             (details.array_readers.empty() ? 0 : abi::skip::kChangedArray) |
                             (segment->watches.empty() ? 0 : abi::skip::kCalledOut);
       chunk.needs_care = !details.written_watches.empty() || chunk.is_call;

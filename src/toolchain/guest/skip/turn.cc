@@ -7,6 +7,7 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/skip/skipping.h"
 #include "toolchain/guest/ticks.h"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
@@ -57,6 +58,7 @@ namespace {
   const std::size_t number = &chunk - segment.chunks.data();
   const Details& details = segment.details[number];
   if (chunk.is_call) events = abi::skip::kCalledOut;
+  if ((events & abi::skip::kWroteOutside) != 0) WakeAllLogic();
   const Reader itself = {~0ULL, segment.first_flag + number};
   if ((events & details.waking_events) != 0) Wake({&itself, 1}, ~0ULL);
   if ((events & abi::skip::kChangedArray) != 0) Wake(details.array_readers, ~0ULL);
@@ -75,9 +77,10 @@ namespace {
   if (!turns.are_trusted()) [[unlikely]]
     return false;
   TellReaders(chunk);
-  if (((events & chunk.heeded_events) | chunk.needs_care) != 0) [[unlikely]]
-    HeedEvents(segment, chunk, events);
-  return true;
+  if (((events & chunk.heeded_events) | chunk.needs_care) == 0) [[likely]]
+    return true;
+  HeedEvents(segment, chunk, events);
+  return turns.are_trusted();
 }
 
 [[gnu::noinline]] void RunAllFrom(const Chunk* first, const Segment& segment, void* passing) {
