@@ -24,6 +24,11 @@ std::vector<ChildState> StatesOf(std::span<const schedule::StartedChild> childre
       state.time = test->cpu_time;
       state.timed_out = test->timed_out;
       state.is_cancelled = test->is_cancelled;
+      state.findings = test->findings;
+      const std::size_t room = kMostBytesOfReasons / children.size();
+      state.lacks_findings = !state.findings.empty() && Encode(state.findings).size() > room;
+      if (state.lacks_findings)
+        state.findings = {{.text = state.failure.value_or(""), .waiver = test->findings.front().waiver}};
     }
   }
   return states;

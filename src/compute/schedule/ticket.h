@@ -10,6 +10,7 @@
 #include "base/profile/profile.h"
 #include "base/rendezvous.h"
 #include "compute/schedule/timeline.h"
+#include "execute/judge/finding.h"
 #include "execute/task/spec.h"
 
 namespace tine {
@@ -88,8 +89,10 @@ struct ChildState {
   std::optional<std::string> failure;            // The start of the reason.
   bool timed_out = false;
   bool is_cancelled = false;
+  Findings findings;
+  bool lacks_findings = false;  // There was room only for the start of its first.
   TINE_FIELDS(number, has_ended, time, failure, timed_out)
-  TINE_ADDED_FIELDS(is_cancelled)
+  TINE_ADDED_FIELDS(is_cancelled, findings, lacks_findings)
 };
 
 // A run's tasks on one node, just before it is aborted.

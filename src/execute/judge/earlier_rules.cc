@@ -13,8 +13,8 @@
 namespace tine {
 namespace {
 
-Result<LineSearch::Firsts> SearchLogs(const JudgedPart& part, std::uint64_t rules_version,
-                                        JudgedFiles& files, LineSearch::IsKnown is_known = nullptr) {
+Result<LineSearch::Firsts> SearchLogs(const JudgedPart& part, std::uint64_t rules_version, JudgedFiles& files,
+                                      LineSearch::IsKnown is_known = nullptr) {
   LineSearch search(part.pass, part.fail, rules_version);
   if (part.is_command) search.KnowOtherSimulators();
   search.Excuse(part.excuse);
@@ -84,9 +84,8 @@ std::optional<std::string> DescribeBadLine(const LineSearch::Firsts& found) {
   return std::nullopt;
 }
 
-Result<std::optional<std::string>> FindFirstFailure(const JudgedPart& part,
-                                                    const LineSearch::Firsts& found, std::uint64_t rules_version,
-                                                    JudgedFiles& files) {
+Result<std::optional<std::string>> FindFirstFailure(const JudgedPart& part, const LineSearch::Firsts& found,
+                                                    std::uint64_t rules_version, JudgedFiles& files) {
   const std::optional<std::string>& failure = part.failure;
   const bool is_told_by_line = found.simulator_error && failure && failure->starts_with(abi::kCountedErrorReason);
   if (failure && !is_told_by_line && !TRY(IsExcused(part, *failure, found, files))) {
@@ -107,7 +106,7 @@ Result<std::optional<std::string>> FindFirstFailure(const JudgedPart& part,
 }  // namespace
 
 Result<std::optional<std::string>> JudgeByEarlierRules(const JudgedPart& part, std::uint64_t rules_version,
-                                             JudgedFiles& files) {
+                                                       JudgedFiles& files) {
   const LineSearch::Firsts found = TRY(SearchLogs(part, rules_version, files));
   std::optional<std::string> reason = TRY(FindFirstFailure(part, found, rules_version, files));
   if (!reason || FindWaiver(part.waivers, part.test, *reason) == nullptr) return reason;
@@ -117,8 +116,7 @@ Result<std::optional<std::string>> JudgeByEarlierRules(const JudgedPart& part, s
     const auto matches = [&](const Waiver& waiver) { return waiver.Covers(part.test) && waiver.Matches(line); };
     return line.ends_with(": Verilog $stop") || std::ranges::any_of(part.waivers, matches);
   };
-  const std::optional<std::string> other =
-      DescribeBadLine(TRY(SearchLogs(part, rules_version, files, is_known)));
+  const std::optional<std::string> other = DescribeBadLine(TRY(SearchLogs(part, rules_version, files, is_known)));
   return other ? other : reason;
 }
 

@@ -30,30 +30,32 @@ Ending Ending::Of(const JudgedPart& part) {
 
 bool IsClosingLine(std::string_view line) {
   static const LazyRE2 kClosing = {
-      .pattern_ = R"([\s*=_-]*)"
-                  // make, CTest and pytest.
-                  R"(|g?make(?:\[\d+\])?: (?:\*\*\* (?:\[.*\] Error \d+|Waiting for unfinished .*|Deleting file .*))"
-                  R"(|(?:Entering|Leaving) directory .*|Target .* not remade .*))"
-                  R"(|ninja: build stopped: .*|Errors while running CTest|=* ?\d+ failed.* in [\d.]+s.*)"
-                  // Verilator.
-                  R"(|Aborting\.\.\.|- \S+:\d+: (?:Second v|V)erilog \$finish.*|- Verilator: .*|- S i m u l a t i o n .*)"
-                  R"(|-Info: \S+:\d+: Verilog \$stop, ignored .*)"
-                  // Icarus and SystemC.
-                  R"(|\s+Time: \d+ +Scope: \S+|\S+:\d+: \$finish called at .*|In (?:file|process): .*)"
-                  // GHDL.
-                  R"(|\S*:error: (?:assertion|report|simulation) failed|in process \S+|\s+from: .*)"
-                  R"(|simulation (?:stopped|finished) @\S+(?: with status \d+)?)"
-                  // The rest of UVM's summary, and cocotb's check of its results.
-                  R"(|UVM_\w+ *: *\d+|\*\* Report counts by \w+|\[[^\]]+\] +\d+|--- UVM Report Summary ---)"
-                  R"(|ERROR: Failed \d+ of \d+ tests.*)",
+      .pattern_ =
+          R"([\s*=_-]*)"
+          // make, CTest and pytest.
+          R"(|g?make(?:\[\d+\])?: (?:\*\*\* (?:\[.*\] Error \d+|Waiting for unfinished .*|Deleting file .*))"
+          R"(|(?:Entering|Leaving) directory .*|Target .* not remade .*))"
+          R"(|ninja: build stopped: .*|Errors while running CTest|=* ?\d+ failed.* in [\d.]+s.*)"
+          // Verilator.
+          R"(|Aborting\.\.\.|- \S+:\d+: (?:Second v|V)erilog \$finish.*|- Verilator: .*|- S i m u l a t i o n .*)"
+          R"(|-Info: \S+:\d+: Verilog \$stop, ignored .*)"
+          // Icarus and SystemC.
+          R"(|\s+Time: \d+ +Scope: \S+|\S+:\d+: \$finish called at .*|In (?:file|process): .*)"
+          // GHDL.
+          R"(|\S*:error: (?:assertion|report|simulation) failed|in process \S+|\s+from: .*)"
+          R"(|simulation (?:stopped|finished) @\S+(?: with status \d+)?)"
+          // The rest of UVM's summary, and cocotb's check of its results.
+          R"(|UVM_\w+ *: *\d+|\*\* Report counts by \w+|\[[^\]]+\] +\d+|--- UVM Report Summary ---)"
+          R"(|ERROR: Failed \d+ of \d+ tests.*)",
       .options_ = RE2::Latin1};
   return RE2::FullMatch(line, *kClosing);
 }
 
 bool SpeaksOfTrouble(std::string_view line) {
   static const LazyRE2 kWord = {
-      .pattern_ = R"((?i:\b(?:fail(?:s|ed|ures?)?|errors?|fatal|mismatch(?:es|ed)?|wrong|bad|incorrect|differs|unexpected)"
-                  R"(|not ok|assertion)(?:$|[^\w./-]|\.(?:\W|$)))|[a-z](?:Error|Exception)(?::|$))",
+      .pattern_ =
+          R"((?i:\b(?:fail(?:s|ed|ures?)?|errors?|fatal|mismatch(?:es|ed)?|wrong|bad|incorrect|differs|unexpected)"
+          R"(|not ok|assertion)(?:$|[^\w./-]|\.(?:\W|$)))|[a-z](?:Error|Exception)(?::|$))",
       .options_ = RE2::Latin1};
   static const LazyRE2 kNone = {.pattern_ = R"((?i)\b(?:0|no|without) +\w+|\w+ *[:=] *0(?:$|[\s,;]))",
                                 .options_ = RE2::Latin1};

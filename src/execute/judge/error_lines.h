@@ -16,8 +16,8 @@ class ErrorLines {
  public:
   // What one file has shown. The offsets are of the ends of lines, and 0 if there was none.
   struct Shown {
-    std::uint64_t last_error = 0;    // Or a line that matches `fail`.
-    std::uint64_t last_told = 0;     // That, or a line that only tells of such again.
+    std::uint64_t last_error = 0;  // Or a line that matches `fail`.
+    std::uint64_t last_told = 0;   // That, or a line that only tells of such again.
     std::uint64_t last_excused = 0;
     bool is_last_fatal = false;      // Whether `last_error` is of a kind that ends a simulation.
     bool has_summary = false;        // Of UVM's or cocotb's, that counts errors.

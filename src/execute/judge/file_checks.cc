@@ -89,7 +89,8 @@ std::string ExplainTooLongLine() {
 
 Result<std::optional<Mismatch>> CompareFile(const std::string& name, const FileRef& expected, JudgedFiles& files) {
   const std::optional<std::uint64_t> size = TRY(files.Size(name));
-  if (!size) return Mismatch{.reason = fmt::format("it did not write {}, which expect names", name), .is_only_short = true};
+  if (!size)
+    return Mismatch{.reason = fmt::format("it did not write {}, which expect names", name), .is_only_short = true};
   if (TRY(files.Seal(name)) == expected) return std::nullopt;
 
   const FileReader reader(files.inputs(), expected);
@@ -98,9 +99,9 @@ Result<std::optional<Mismatch>> CompareFile(const std::string& name, const FileR
   const Difference at = TRY(FindDifference(written, wanted, std::min(*size, expected.size)));
   const std::string is = TRY(ShowLine(written, *size, at));
   const std::string should_be = TRY(ShowLine(wanted, expected.size, at));
-  std::string reason = fmt::format(
-      "{} differs at line {}: it has {}, and expect has {}\nfrom byte {}; it has {} bytes, and expect {}", name,
-      at.line, is, should_be, at.offset, *size, expected.size);
+  std::string reason =
+      fmt::format("{} differs at line {}: it has {}, and expect has {}\nfrom byte {}; it has {} bytes, and expect {}",
+                  name, at.line, is, should_be, at.offset, *size, expected.size);
   return Mismatch{.reason = std::move(reason), .is_only_short = at.offset == *size};
 }
 

@@ -49,7 +49,8 @@ struct Finding {
   std::string Sentence() const;
 };
 
-// One of each cause. The first is that of the test's reason, and is waived only if all are. A test that passed has none.
+// One of each cause. The first is that of the test's reason, and is waived only if all are. A test that passed has
+// none.
 using Findings = std::vector<Finding>;
 
 bool AreAllWaived(std::span<const Finding> findings);

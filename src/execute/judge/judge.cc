@@ -38,7 +38,8 @@ std::string WithPlace(std::string reason, const Finding& finding) {
 
 // The whole of it.
 std::string ReasonOf(const Finding& finding) {
-  const std::string_view rest = std::string_view(finding.text).substr(std::min(finding.text.find('\n'), finding.text.size()));
+  const std::string_view rest =
+      std::string_view(finding.text).substr(std::min(finding.text.find('\n'), finding.text.size()));
   return WithPlace(finding.Sentence().append(rest), finding);
 }
 
@@ -49,11 +50,13 @@ class PartJudge {
 
   Result<Judgement> Judge() && {
     TRY(ReadLines());
-    const bool has_error_lines = std::ranges::any_of(list_.findings(), IsErrorLine);
+    const bool has_error_lines = part_.are_lines_judged || std::ranges::any_of(list_.findings(), IsErrorLine);
     TRY(JudgeEnding());
     JudgeCount();
     TRY(JudgeResults());
-    for (Finding& finding : TRY(evidence_.Demand(files_, list_.findings()))) list_.Add(std::move(finding));
+    if (!part_.are_lines_judged) {
+      for (Finding& finding : TRY(evidence_.Demand(files_, list_.findings()))) list_.Add(std::move(finding));
+    }
     const auto names_no_cause = [&](const Finding& finding) {
       return finding.kind == kExit || (!has_error_lines && (finding.kind == kCount || lacks_pass_));
     };
@@ -66,7 +69,7 @@ class PartJudge {
     LineSearch search(part_.pass, part_.fail, rules_version_);
     if (part_.is_command) search.KnowOtherSimulators();
     search.TellEachLine([&](const LineSearch::Seen& line) {
-      lines_.See(line);
+      if (!part_.are_lines_judged) lines_.See(line);
       evidence_.See(line);
     });
     for (const std::string& log : part_.logs) {
@@ -138,7 +141,8 @@ class PartJudge {
     if (lacks_pass_) {
       list_.Add({.kind = kNoEvidence, .text = TRY(ExplainNoPass(part_, rules_version_, files_))});
     } else if (has_run_to_end) {
-      for (const std::string& log : part_.unwritten_logs) list_.Add({.kind = kNoEvidence, .text = ExplainUnwrittenLog(log)});
+      for (const std::string& log : part_.unwritten_logs)
+        list_.Add({.kind = kNoEvidence, .text = ExplainUnwrittenLog(log)});
     }
     if (const auto& line = firsts_.too_long) {
       list_.Add({.kind = kNoEvidence, .text = ExplainTooLongLine(), .file = line->file, .line = line->number});
@@ -178,9 +182,12 @@ class PartJudge {
   // The reason is of the findings that are not waived, if there are any. It has the ending and the first error.
   Judgement Conclude(Findings findings) const {
     if (findings.empty()) return {};
-    const auto waived = std::ranges::stable_partition(findings, [](const Finding& one) { return !one.waiver; });
-    const bool is_mixed = !waived.empty() && waived.size() < findings.size();
-    const std::span shown(findings.begin(), is_mixed ? waived.begin() : findings.end());
+    auto waived = findings.begin();
+    for (auto one = findings.begin(); one != findings.end(); ++one) {
+      if (!one->waiver) std::rotate(waived++, one, one + 1);
+    }
+    const bool is_mixed = waived != findings.begin() && waived != findings.end();
+    const std::span shown(findings.begin(), is_mixed ? waived : findings.end());
     auto first = std::ranges::find_if(shown, IsErrorLine);
     const bool has_line = first != shown.end();
     if (!has_line) first = std::ranges::find_if(shown, IsEnding);

@@ -9,13 +9,10 @@
 
 #include "data/store/file.h"
 #include "execute/judge/finding.h"
+#include "execute/judge/text_logs.h"
 #include "execute/judge/waivers.h"
 
 namespace tine {
-
-// A test's text, among its files.
-inline constexpr const char* kStdoutLog = "stdout.log";
-inline constexpr const char* kStderrLog = "stderr.log";
 
 // The files that the part has left, with its text.
 class JudgedFiles {
@@ -42,6 +39,8 @@ struct JudgedPart {
   // Why it did not exit with 0, in the words of its runtime or its kernel.
   std::optional<std::string> failure;
   bool timed_out = false;
+  // The bench and its `after` each have findings of their own already, so only `pass`, `logs` and `expect` are left.
+  bool are_lines_judged = false;
 
   std::optional<std::string> pass, fail, excuse;
   std::span<const Waiver> waivers;

@@ -9,7 +9,7 @@ namespace tine {
 namespace {
 
 LineSearch::Firsts Search(std::string_view text, std::size_t piece_bytes, const std::string& pass,
-                            const std::string& fail) {
+                          const std::string& fail) {
   LineSearch search(pass, fail);
   search.BeginFile("sim.log");
   for (std::size_t at = 0; at < text.size(); at += piece_bytes) search.Add(text.substr(at, piece_bytes));

@@ -8,7 +8,8 @@ namespace tine {
 void PythonTraceback::See(std::string_view line) {
   constexpr std::string_view kStart = "Traceback (most recent call last):";
   constexpr std::size_t kMostBytes = 600;
-  static const LazyRE2 kFrame = {.pattern_ = R"re(^ *File "(?:[^"]*/)?([^"/]*)", line (\d+))re", .options_ = RE2::Latin1};
+  static const LazyRE2 kFrame = {.pattern_ = R"re(^ *File "(?:[^"]*/)?([^"/]*)", line (\d+))re",
+                                 .options_ = RE2::Latin1};
   if (line.ends_with(kStart)) {
     *this = {};
     indent_ = line.size() - kStart.size();

@@ -93,8 +93,7 @@ std::string Masked(const std::string& reason, std::string_view for_names) {
   }
   std::string signature;
   Split(
-      text, kSourceLine,
-      [&](std::string_view line) { signature += line; },
+      text, kSourceLine, [&](std::string_view line) { signature += line; },
       [&](std::string_view rest) { signature += WithoutNumbers(rest, for_names); });
   RE2::GlobalReplace(&signature, kAnnounced, R"(\1\2\3#)");
   RE2::GlobalReplace(&signature, kCompound, "#");

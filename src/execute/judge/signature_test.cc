@@ -34,7 +34,8 @@ TEST(Signature, TellsASourceLineFromACall) {
 }
 
 TEST(Signature, IsTheSameInEveryCheckout) {
-  for (const char* form : {"UVM_ERROR {}/tb.sv(3) @ 40: lost", "%Error: {}/rtl/a.v:7: Verilog $stop", "no \"{}/rom.hex\""}) {
+  for (const char* form :
+       {"UVM_ERROR {}/tb.sv(3) @ 40: lost", "%Error: {}/rtl/a.v:7: Verilog $stop", "no \"{}/rom.hex\""}) {
     const auto in = [&](const char* folder) { return fmt::format(fmt::runtime(form), folder); };
     EXPECT_EQ(CountGroups({in("/ci/nightly"), in("/home/ada/merge-request")}), 1) << form;
   }

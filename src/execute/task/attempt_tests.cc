@@ -2,9 +2,9 @@
 #include <csignal>
 
 #include "abi/timed_out.h"
+#include "execute/judge/time_of_timeout.h"
 #include "execute/task/attempt.h"
 #include "execute/task/test_steps.h"
-#include "execute/judge/time_of_timeout.h"
 
 namespace tine {
 namespace {
@@ -65,7 +65,7 @@ Result<> Attempt::RunTests(std::uint64_t argument) {
   const abi::Join all = {.count = count};
   const Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(all) : children_.Join(all));
   TRY(SumCoverage(joined.reports));
-  if (const std::size_t failures = test_.CountUnwaivedFailures(joined.reports); failures > 0) {
+  if (const std::size_t failures = joined.unwaived_failures; failures > 0) {
     result_ = {.outcome = Outcome::kFailed,
                .exit_code = 1,
                .reason = fmt::format("exit with status 1: {} of {} tests did not pass", failures, count)};

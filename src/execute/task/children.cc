@@ -273,6 +273,7 @@ Result<> Children::Accept(Joining& joining, const TaskId& child, const TaskResul
   if (!result.message.empty()) AddReport(reports, joining.fork.next, abi::JoinReport::kMessage, result.message);
   if (result.outcome == Outcome::kFailed) {
     AddReport(reports, joining.fork.next, abi::JoinReport::kFailed, AsBytes(result.reason));
+    joining.joined.unwaived_failures += result.test && result.test->is_waived ? 0 : 1;
     return {};
   }
   if (joining.fork.reduced.ranges.empty()) return {};

@@ -23,6 +23,7 @@ class Children {
   struct Joined {
     Bytes reports;                     // abi::JoinReports.
     std::optional<Conflict> conflict;  // It ends the task.
+    std::uint32_t unwaived_failures = 0;
   };
 
   Children(TaskMemory& memory, AttemptBlobs& blobs, OutFiles& files, Transcriber& transcriber, const AddressMap& map,

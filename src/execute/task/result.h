@@ -13,6 +13,7 @@
 #include "data/workspace/contributions.h"
 #include "data/workspace/free_log.h"
 #include "data/workspace/patch.h"
+#include "execute/judge/finding.h"
 
 namespace tine {
 
@@ -43,8 +44,10 @@ struct TestEnd {
   bool is_repeat = false;               // It has several seeds, and nothing that they could have changed.
   bool is_command = false;
   bool is_cancelled = false;  // See cancelled_test.h.
+  Findings findings;          // From kRulesOfFindings.
+  bool may_go_on = false;     // Never stored. For a step: see Judgement.
   TINE_FIELDS(timed_out, cpu_time)
-  TINE_ADDED_FIELDS(is_waived, is_repeat, is_command, is_cancelled)
+  TINE_ADDED_FIELDS(is_waived, is_repeat, is_command, is_cancelled, findings)
 };
 
 struct Step {

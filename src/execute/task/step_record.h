@@ -15,7 +15,10 @@ struct StepFailure {
   std::string reason;
   std::int32_t exit_code = 1;
   bool timed_out = false;
+  Findings findings;  // Empty if its reason says all.
+  bool may_go_on = false;
   TINE_FIELDS(reason, exit_code, timed_out)
+  TINE_ADDED_FIELDS(findings, may_go_on)
 };
 
 struct StepRecord {

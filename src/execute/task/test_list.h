@@ -9,15 +9,13 @@
 #include <vector>
 
 #include "abi/calls.h"
+#include "execute/judge/text_logs.h"
 #include "execute/judge/waivers.h"
 #include "execute/task/command_setup.h"
 #include "execute/task/spec.h"
 
 namespace tine {
 
-// A test's text, among its files.
-inline constexpr const char* kStdoutLog = "stdout.log";
-inline constexpr const char* kStderrLog = "stderr.log";
 inline std::string LogOf(abi::Stream stream) {
   return JobStreamOf(stream) == abi::Stream::kStdout ? kStdoutLog : kStderrLog;
 }

@@ -1,9 +1,7 @@
 #include "execute/task/test_part.h"
 
 #include "execute/judge/line_search.h"
-#include "execute/task/cancelled_test.h"
 #include "execute/task/coverage_report.h"
-#include "execute/task/join_reports.h"
 #include "execute/task/plusargs.h"
 #include "execute/task/task_fault.h"
 #include "execute/task/variables.h"
@@ -164,39 +162,36 @@ std::string TestPart::DescribeTimeout(std::string_view unit, std::uint64_t count
       limit.count(), unit, count, setup().command ? "max_ticks gives" : "max_time and max_ticks give");
 }
 
-std::size_t TestPart::CountUnwaivedFailures(ByteView reports) const {
-  std::size_t count = 0;
-  VisitReports(reports, abi::JoinReport::kFailed, [&](std::uint64_t index, ByteView reason) {
-    const ListedTest& test = list_->tests[index];
-    const bool is_waived = FindWaiver(list_->setups[test.setup].waivers, test.name, AsText(reason)) != nullptr;
-    count += is_waived && !AsText(reason).starts_with(kCancelledBy) ? 0 : 1;
-  });
-  return count;
-}
-
-Result<std::optional<std::string>> TestPart::FailureIn(const TaskResult& result) {
+Result<JudgedPart> TestPart::PartThatEnded(const TaskResult& result) {
+  using enum Finding::Part;
   std::optional<std::string> failure;
   if (TRY(text_.IsTooLong())) failure = TestText::DescribeLimit();
   if (const auto& conflict = result.conflict ? result.conflict : files_.remade()) failure = DescribeConflict(*conflict);
   if (result.outcome == Outcome::kFailed) failure = result.reason;
-  return failure;
+  return JudgedPart{.test = test_->name,
+                    .part = step_.empty()              ? kMain
+                            : step_ == NameOf(kBefore) ? kBefore
+                                                       : kAfter,
+                    .failure = std::move(failure),
+                    .timed_out = result.test && result.test->timed_out};
 }
 
-Result<std::optional<std::string>> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blobs) {
-  std::optional<std::string> failure = TRY(FailureIn(result));
+Result<Judgement> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blobs) {
+  const JudgedPart part = TRY(PartThatEnded(result));
   TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_};
   TRY(logs.Find(files_));
   logs.unwritten.clear();
   const auto moved = TRY(text_.MakeOutputs());
   for (const auto& [log, kept_as] : moved) logs.FollowMove(log, kept_as);
-  failure = TRY(JudgeTest(WithoutEvidence(setup()), test_->name, logs, failure, rules_version(), files_, blobs));
+  Judgement judged = TRY(JudgeTest(part, WithoutEvidence(setup()), logs, rules_version(), files_, blobs));
   text_.TakeBackOutputs(moved);
-  return failure;
+  return judged;
 }
 
-Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, const std::optional<std::string>& settled) {
+Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judged) {
   const bool has_run_away = TRY(text_.IsTooLong());
-  std::optional<std::string> failure = TRY(FailureIn(result));
+  JudgedPart part = TRY(PartThatEnded(result));
+  part.are_lines_judged = judged.reason.has_value();
 
   TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_};
   const bool needs_evidence = rules_version() >= kRulesOfEvidence;
@@ -209,12 +204,15 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, const std::opt
     logs.FollowMove(log, kept_as);
   }
   if (!needs_evidence) TRY(logs.Find(files_));
-  failure = settled ? settled : TRY(JudgeTest(setup(), test_->name, logs, failure, rules_version(), files_, blobs));
-  if (const Warning* seeds = transcriber_.FindWarning(abi::Warn::Kind::kSeeds); seeds != nullptr && !failure) {
-    failure = seeds->text;
+  if (judged.may_go_on) judged.Add(TRY(JudgeTest(std::move(part), setup(), logs, rules_version(), files_, blobs)));
+  if (const Warning* seeds = transcriber_.FindWarning(abi::Warn::Kind::kSeeds); seeds != nullptr && !judged.reason) {
+    judged = JudgementOf({.kind = Finding::Kind::kNoEvidence, .text = seeds->text}, setup().waivers, test_->name);
   }
+  const std::optional<std::string>& failure = judged.reason;
   if (result.test) {
-    result.test->is_waived = failure && FindWaiver(setup().waivers, test_->name, *failure) != nullptr;
+    result.test->is_waived = AreAllWaived(judged.findings);
+    result.test->may_go_on = judged.may_go_on;
+    if (rules_version() >= kRulesOfFindings) result.test->findings = std::move(judged.findings);
     result.test->is_repeat = transcriber_.FindWarning(abi::Warn::Kind::kRepeat) != nullptr;
   }
   for (const std::string& log : setup().logs) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "abi/tests.h"
+#include "execute/judge/judge.h"
 #include "execute/task/command_step.h"
 #include "execute/task/runner.h"
 #include "execute/task/test_list.h"
@@ -55,20 +56,17 @@ class TestPart {
   // Its reason, if its `timeout` has stopped it at that count of ticks or of calls.
   std::string DescribeTimeout(std::string_view unit, std::uint64_t count) const;
 
-  // For the root, from the reports of its join of all the tests.
-  std::size_t CountUnwaivedFailures(ByteView reports) const;
-
-  // Why a bench that has ended has failed, whatever its `after` may add.
-  Result<std::optional<std::string>> FindErrors(const TaskResult& result, TaskBlobs& blobs);
+  // What a bench that has ended has against it, whatever its `after` may add.
+  Result<Judgement> FindErrors(const TaskResult& result, TaskBlobs& blobs);
   void set_lines_before(LineCounts lines) { lines_before_ = std::move(lines); }  // See TestLogs.
 
   // For a test that has ended, a bench or a command: makes `result` its verdict, with its text and files in its folder.
-  // With `settled`, it has failed for that reason.
-  Result<> Conclude(TaskResult& result, TaskBlobs& blobs, const std::optional<std::string>& settled = {});
+  // `judged` is of its parts that have been judged already.
+  Result<> Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judged = {});
 
  private:
   std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
-  Result<std::optional<std::string>> FailureIn(const TaskResult& result);
+  Result<JudgedPart> PartThatEnded(const TaskResult& result);
   std::vector<std::string> WrittenArguments() const;
   std::vector<std::string> WrittenEnvironment() const;
 

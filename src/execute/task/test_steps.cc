@@ -165,8 +165,11 @@ Result<StepRecord> TestSteps::Run(CommandStep step, const CommandSetup& command)
     warning.text = fmt::format("{}: {}", step.name, warning.text).substr(0, Warning::kMostBytes);
   }
   if (result.outcome != Outcome::kOk) {
-    const std::string reason = WithPlaceBelow(folder, result.reason);
-    record.failure = {FailureOf(step.name, reason).reason, result.exit_code, result.test->timed_out};
+    record.failure = {WithPlaceBelow(folder, result.reason), result.exit_code, result.test->timed_out,
+                      std::move(result.test->findings), result.test->may_go_on};
+    for (Finding& finding : record.failure->findings) {
+      if (finding.file.starts_with(folder)) finding.file.erase(0, folder.size());
+    }
   }
   if (record.files.size() <= kMostFilesOfStep) return record;
   record.files.clear();
@@ -200,22 +203,25 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   }
   test_.set_lines_before(lines_);
   std::optional<StepFailure> failure = before.failure;
-  std::optional<std::string> settled;
+  Judgement judged;
   std::optional<std::string> misuse;
   PassedFiles passed = TRY(FilesForAfter(before, misuse));
   TRY(CopyLinkedFiles(passed));
   if (!failure && misuse && result.outcome == Outcome::kOk) failure = {.reason = *misuse};
-  if (!failure && test_.setup().after && !(settled = TRY(test_.FindErrors(result, blobs_)))) {
+  if (!failure && test_.setup().after && (judged = TRY(test_.FindErrors(result, blobs_))).may_go_on) {
     result = {.test = result.test};
     failure = TRY(RunAfter(before, std::move(passed), spent));
   }
   if (failure) {
-    settled = failure->reason;
+    // The bench never ran if `before` has failed.
+    judged.Add(failure->findings.empty()
+                   ? JudgementOf(FindingOfReason(failure->reason), test_.setup().waivers, test_.name())
+                   : Judgement{failure->findings, failure->reason, failure->may_go_on && !before.failure});
     result.exit_code = failure->exit_code;
     result.test->timed_out = failure->timed_out;
   }
   TRY(DropUnlistedOutputs());
-  TRY(test_.Conclude(result, blobs_, settled));
+  TRY(test_.Conclude(result, blobs_, std::move(judged)));
   TRY(PutTextFirst(before, result));
   return kept && !kept->failure ? KeepBefore(*kept, test_.name(), result.files, blobs_) : Result<>();
 }

@@ -1,6 +1,7 @@
-// Whether a test of a list has passed, and if not, why.
+// Brings a test of a list, and its files, before the judge.
 #pragma once
 
+#include "execute/judge/judge.h"
 #include "execute/task/out_files.h"
 #include "execute/task/test_list.h"
 
@@ -18,11 +19,9 @@ struct TestLogs {
   void FollowMove(const std::string& from, const std::string& to);
 };
 
-// `files` are those of a test that has ended, with its text. `failure` is what rule 7 has against it. The result is
-// nothing if it has passed, or else a reason whose first line stands alone. If a waiver matches that, waivers also
-// match every later error.
-Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, std::string_view name, const TestLogs& logs,
-                                             const std::optional<std::string>& failure, std::uint64_t rules_version,
-                                             OutFiles& files, BlobSource& inputs);
+// `files` are those of a part that has ended, with its text. `part` says which it is, and how it ended; the rest is
+// filled in from `setup` and `logs`.
+Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestLogs& logs, std::uint64_t rules_version,
+                            OutFiles& files, BlobSource& inputs);
 
 }  // namespace tine

@@ -19,10 +19,13 @@ RunSummary RunSummary::Of(RunId id, const RunSpec& spec, RunStatus status, bool 
           .groups = spec.groups,
           .labels = spec.labels,
           .baseline = spec.baseline,
-          .has_waivers = spec.has_waivers};
+          .has_waivers = spec.has_waivers,
+          .is_gate = spec.is_gate,
+          .place = spec.place,
+          .origin = spec.place == 0 ? 0 : spec.provenance.origin};
 }
 
-JobKey RunSummary::job_key() const { return JobKey{std::hash<Hash>()(HashValues("job", user, name, choice))}; }
+JobKey RunSummary::job_key() const { return JobKey{std::hash<Hash>()(HashValues("job", user, name, choice)) ^ place}; }
 
 std::vector<FileRef> Trail::Files() const {
   std::vector files = {journal, index, blobs};

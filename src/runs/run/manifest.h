@@ -9,7 +9,7 @@
 
 namespace tine {
 
-// Runs have the same one if they have one user, one name and one choice of tests.
+// Runs have the same one if they have one user, one name, one place and one choice of tests.
 enum class JobKey : std::uint64_t {};
 
 // One line of `tine ls`.
@@ -31,8 +31,12 @@ struct RunSummary {
   std::optional<RunId> baseline;
   bool has_waivers = false;
   std::vector<Diagnosis> diagnoses;
+  bool is_gate = false;
+  std::uint64_t place = 0;
+  std::uint64_t origin = 0;  // Its provenance's, if it has a `place`.
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
-  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time, labels, baseline, has_waivers, diagnoses)
+  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time, labels, baseline, has_waivers, diagnoses, is_gate,
+                    place, origin)
 
   static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
   JobKey job_key() const;

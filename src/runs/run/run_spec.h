@@ -76,6 +76,8 @@ struct RunSpec {
   Labels labels;
   std::optional<RunId> baseline;  // What its failures are compared with, in place of its job's last run.
   bool has_waivers = false;
+  bool is_gate = false;     // It was run with --fail-on new.
+  std::uint64_t place = 0;  // Tells apart the jobs that have one default name. See tools/cli/job_place.h.
 
   // Whose members may read it, besides its `user` and the administrator. The cluster sets it. Nothing, as in a run of
   // an earlier level, which is in no group.
@@ -84,7 +86,8 @@ struct RunSpec {
 
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
-  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups, provenance, labels, baseline, has_waivers, most_failures)
+  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups, provenance, labels, baseline, has_waivers, most_failures,
+                    is_gate, place)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

@@ -9,7 +9,10 @@ TestOutcome OutcomeOf(std::optional<std::string> failure, const TestEnd& end) {
   using enum TestOutcome::Verdict;
   if (failure && end.is_cancelled) return {.reason = *std::move(failure)};
   if (!failure) return {.verdict = kPassed, .cpu_time = end.cpu_time, .is_repeat = end.is_repeat};
-  return {.verdict = end.timed_out ? kTimeout : kFailed, .reason = *std::move(failure), .cpu_time = end.cpu_time};
+  return {.verdict = end.timed_out ? kTimeout : kFailed,
+          .reason = *std::move(failure),
+          .cpu_time = end.cpu_time,
+          .findings = end.findings};
 }
 
 TestOutcome OutcomeOf(const Leftover& leftover) {

@@ -15,6 +15,7 @@ struct TestOutcome {
   std::string reason;  // Its first line stands alone, and has the simulator's first error if there was one.
   std::chrono::nanoseconds cpu_time{};
   bool is_repeat = false;  // See TestEnd.
+  Findings findings;       // Empty if earlier rules judged it.
 };
 
 // One for each of `list.tests`.

@@ -1,6 +1,6 @@
 add_executable(tine
   backup.cc
-  baseline.cc
+  baseline.cc job_place.cc
   bin_commands.cc
   cause_text.cc
   cluster_change_commands.cc

@@ -3,12 +3,18 @@
 #include "base/quoted.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/open_service.h"
+#include "tools/report/test_groups.h"
 
 namespace tine {
 namespace {
 
 Result<RunSummary> FindRun(RunService& service, const std::string& word) {
   return TRY(service.Describe(TRY(ResolveRun(service, word)))).Summary();
+}
+
+// A run of an earlier release has no place.
+bool IsSameBench(const RunSummary& one, const RunSummary& other) {
+  return one.name == other.name && (one.place == other.place || one.place == 0 || other.place == 0);
 }
 
 }  // namespace
@@ -38,19 +44,43 @@ Result<Baseline> Baseline::Find(RunService& service, const std::optional<std::st
 void Baseline::Apply(RunSummary& run, bool is_alone) const {
   if (runs_.empty()) return;
   if (!is_night_) {
-    if (is_alone || runs_.front().name == run.name) run.baseline = runs_.front().id;
+    if (is_alone || IsSameBench(runs_.front(), run)) run.baseline = runs_.front().id;
     return;
   }
-  const auto likeness = [&](const RunSummary& other) {
-    return std::tuple(other.choice == run.choice || other.choice.empty(), IsAnswer(other.status),
-                      other.user == run.user, other.submit_time);
-  };
-  const RunSummary* best = nullptr;
+  std::vector<const RunSummary*> others;
   for (const RunSummary& other : runs_) {
-    if (other.name != run.name || other.id == run.id) continue;
-    if (best == nullptr || likeness(other) > likeness(*best)) best = &other;
+    if (IsSameBench(other, run) && other.id != run.id) others.push_back(&other);
   }
-  run.baseline = best == nullptr ? RunId{} : best->id;
+  run.baseline = RunId{};
+  if (others.empty()) return;
+  // The night is its first user's, and whoever adds a run to it later may be trying a change.
+  const auto likeness = [&](const RunSummary* other) {
+    return std::tuple(other->choice == run.choice || other->choice.empty(), other->user == run.user,
+                      other->user == others.front()->user, other->origin == run.origin,
+                      !other->is_gate || other->status == RunStatus::kOk, IsAnswer(other->status), other->submit_time);
+  };
+  const RunSummary& best = **std::ranges::max_element(others, {}, likeness);
+  // Two benches may each have been submitted from its own folder. If this is from a third, nothing says which it is.
+  const auto is_rival = [&](const RunSummary* other) {
+    return other->user == best.user && other->origin != best.origin;
+  };
+  if (best.origin == run.origin || std::ranges::none_of(others, is_rival)) run.baseline = best.id;
+}
+
+Result<std::optional<RunId>> Baseline::ChooseFor(RunService& service, const RunSpec& spec) const {
+  RunSummary run = RunSummary::Of({}, spec, RunStatus::kQueued, /*acknowledged=*/false, {});
+  run.user = service.OwnUser().value_or(run.user);
+  Apply(run, /*is_alone=*/true);
+  if (run.baseline || !spec.is_gate) return run.baseline;
+
+  constexpr LastRuns::Time kNow = LastRuns::Time::max();
+  const LastRuns last_runs = TRY(LastRuns::List(service, {{run.job_key(), kNow}}));
+  const RunSummary* last = last_runs.Find(run.job_key(), kNow);
+  if (last == nullptr || !last->is_gate || last->status == RunStatus::kOk) return std::nullopt;
+  Result<RunTests> tried = ReadUnpassedTests(service, *last);
+  const bool was_let_through = last->status == RunStatus::kFailed && tried && !tried->tests.empty() &&
+                               MarkNewFailures(service, {&*tried, 1}) && HasNothingNew(tried->tests);
+  return was_let_through ? last->id : last->baseline;
 }
 
 }  // namespace tine

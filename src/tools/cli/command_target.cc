@@ -52,9 +52,11 @@ Result<std::optional<CommandSession>> FindCommandToDebug(PastRun& past, const Gd
   const TestSetup& setup = test != nullptr ? list->setups[test->setup] : TestSetup();
   const std::string reason = setup.command || setup.before || setup.after ? TRY(ReasonOf(past.saved(), task)) : "";
 
+  const Finding::Part failed_in = FindingOfReason(reason).part;
+
   // A bench whose `before` has failed never ran.
   const std::string part =
-      flags.part.empty() && setup.before && reason.starts_with("before failed: ") ? "before" : flags.part;
+      flags.part.empty() && setup.before && failed_in == Finding::Part::kBefore ? "before" : flags.part;
   if (!part.empty() && !(part == "before" ? setup.before : setup.after)) {
     return Fail(kBadInput, "task {} has no `{}`", task.ToString(), part);
   }
@@ -63,7 +65,7 @@ Result<std::optional<CommandSession>> FindCommandToDebug(PastRun& past, const Gd
       return Fail(kBadInput, "--process is for a command, or with --part for a step, and task {} is neither",
                   task.ToString());
     }
-    if (setup.after && reason.starts_with("after failed: ")) {
+    if (setup.after && failed_in == Finding::Part::kAfter) {
       const std::string_view hint =
           "tine: this is the bench; the test failed in its `after`, which --part after opens\n";
       asked.on_text(abi::Stream::kStderr, AsBytes(hint));

@@ -48,6 +48,7 @@ Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const 
   }
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, blobs))};
   destinations.baseline.Apply(run.run, is_alone);
+  run.is_late_gate = destinations.fail_on == "new" && !manifest.spec.is_gate;
   // A result must not depend on other runs being at hand.
   std::ignore = MarkNewFailures(service, {&run, 1}, listed);
   return run;
@@ -141,11 +142,8 @@ ExitCode ExitCodeFor(const Manifest& manifest, const RunTests& run, const Destin
                      Console& console) {
   const RunStatus status = manifest.record.status;
   if (status != RunStatus::kFailed || destinations.fail_on != "new") return ExitCodeFor(status);
-  const auto is_no_news = [](const TestCase& test) {
-    return !test.error && (!test.failure || test.novelty == Novelty::kOld);
-  };
   const auto is_unjudged = [](const TestCase& test) { return test.failure && test.novelty == Novelty::kUnknown; };
-  if (manifest.spec.job.tests && std::ranges::all_of(run.tests, is_no_news)) {
+  if (manifest.spec.job.tests && HasNothingNew(run.tests)) {
     console.Say("tine: no failure is new, so with --fail-on new this counts as a success");
     return ExitCode::kOk;
   }

@@ -17,6 +17,7 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/baseline.h"
 #include "tools/cli/environment_flag.h"
+#include "tools/cli/job_place.h"
 #include "tools/cli/labels.h"
 #include "tools/cli/list_kinds.h"
 #include "tools/cli/list_waivers.h"
@@ -132,9 +133,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
   spec.provenance = ProvenanceOf(flags, job.source_paths_);
-  RunSummary summary = RunSummary::Of({}, spec, RunStatus::kQueued, /*acknowledged=*/false, {});
-  baseline.Apply(summary, /*is_alone=*/true);
-  spec.baseline = summary.baseline;
+  spec.is_gate = flags.is_gate;
+  if (flags.name.empty()) spec.place = PlaceOfJob(flags.program, flags.tests.value_or(""));
+  spec.baseline = TRY(baseline.ChooseFor(saved_runs, spec));
   return job;
 }
 

@@ -35,6 +35,7 @@ struct JobFlags {
   std::optional<double> timeout_seconds;
   std::uint32_t most_failures = 0;
   bool verify = false;
+  bool is_gate = false;  // With --fail-on new.
   std::optional<std::uint64_t> trail_bytes;
   std::optional<std::uint64_t> stack_bytes;
   std::vector<std::filesystem::path> destinations;  // Of its files and reports. No command finds those.

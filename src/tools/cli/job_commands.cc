@@ -278,6 +278,7 @@ void AddJobCommands(CommandLine& command_line) {
       flags->job.arguments = command_line.program_arguments();
       const Destinations& to = flags->destinations;
       flags->job.destinations = {to.out_folder, to.result_file, to.junit_file};
+      flags->job.is_gate = to.fail_on == "new";
       return action(*flags);
     });
   };

@@ -255,6 +255,8 @@ class ClusterService : public RunService {
   RunId NewId() const override { return MarkIfRefused(NewRunId(identity_.value_or(Hash()))); }
   RunId IdAfter(RunId taken) const override { return MarkIfRefused(FirstIdOfCopy(taken)); }
 
+  std::optional<std::string> OwnUser() override { return link_.config().credentials.user().name; }
+
   // A level never falls, so a folder that has it need not ask.
   Result<> CheckRunsCommands() override {
     if (link_.config().cluster.level >= kLevelOfCommands) return {};

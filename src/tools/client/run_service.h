@@ -61,6 +61,8 @@ class RunService {
 
   // kBadInput if it is a cluster that is not yet at the level of commands.
   virtual Result<> CheckRunsCommands() { return {}; }
+  // The name that it gives the runs of this client, if that is not the one that they were submitted with.
+  virtual std::optional<std::string> OwnUser() { return std::nullopt; }
 
   // Makes sure that the service has one of `spec.Files()`, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.

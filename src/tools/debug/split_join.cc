@@ -34,6 +34,7 @@ Result<Children::Joined> SplitJoin::JoinRest(Children& children, const abi::Join
   if (rest_ == 0) return joined;
   Children::Joined rest = TRY(children.Join({.first_child = join.first_child, .count = rest_}));
   Append(joined.reports, rest.reports);
+  joined.unwaived_failures += rest.unwaived_failures;
   joined.conflict = std::move(rest.conflict);
   return joined;
 }

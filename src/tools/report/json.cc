@@ -35,6 +35,15 @@ Json ConflictJson(const Conflict& conflict) {
 
 Json TextOrNull(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
+Json FindingJson(const Finding& finding) {
+  return {{"kind", NameOf(finding.kind)},
+          {"part", TextOrNull(std::string(NameOf(finding.part)))},
+          {"text", finding.Sentence()},
+          {"file", TextOrNull(finding.file)},
+          {"line", finding.line == 0 ? Json() : Json(finding.line)},
+          {"waived", finding.waiver.has_value()}};
+}
+
 Json CauseJson(const RunSummary& run) {
   const TaskId& task = run.gist.cause->task;
   const std::string reason = WholeLetters(run.gist.cause->reason);
@@ -129,6 +138,9 @@ Json TestJson(const TestCase& test) {
                {"verdict", ToString(test.verdict())},
                {"reason", TextOrNull(test.reason())},
                {"cpu_seconds", test.cpu_time ? Json(*test.cpu_time / Seconds(1)) : Json()}};
+  for (const Finding& finding : FindingsOf(test)) {
+    if (!finding.text.empty()) json["findings"].push_back(FindingJson(finding));
+  }
   if (test.waived) json["waiver"] = test.waived->reason;
   if (!test.unneeded_waiver.empty()) json["unneeded_waiver"] = test.unneeded_waiver;
   if (const auto time = SimulatedTimeOf(test)) json["simulated_time"] = *time;

@@ -5,9 +5,9 @@
 #include <span>
 #include <string>
 
+#include "execute/judge/signature.h"
 #include "runs/run/manifest.h"
 #include "tools/replay/blame.h"
-#include "execute/judge/signature.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {

@@ -88,6 +88,7 @@ std::string NotesOn(const TestCase& test) {
   std::string notes;
   if (test.seed) notes += fmt::format("seed: {}\n", *test.seed);
   if (test.novelty != Novelty::kUnknown) notes += fmt::format("new: {}\n", test.is_new());
+  if (!test.new_error.empty()) notes += fmt::format("new_error: {}\n", test.new_error);
   if (!test.unneeded_waiver.empty()) notes += fmt::format("unneeded_waiver: {}\n", test.unneeded_waiver);
   return XmlText(notes);
 }

@@ -23,8 +23,8 @@ void AddStates(std::vector<ChildState> states, bool is_list, TestCases& tests) {
     test->running_for = state.has_ended ? std::nullopt : std::optional(state.time.value_or(0s));
     if (state.is_cancelled) test->error = std::exchange(state.failure, std::nullopt);
     if (state.has_ended && !state.is_cancelled) test->cpu_time = state.time;
-    test->SetFailure(std::move(state.failure));
-    test->is_reason_partial = test->failure && !is_list;
+    test->SetFailure(std::move(state.failure), std::move(state.findings));
+    test->is_reason_partial = test->failure && (!is_list || state.lacks_findings);
     test->timed_out = state.timed_out;
   }
 }

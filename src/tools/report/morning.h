@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "runs/run/manifest.h"
 #include "execute/judge/signature.h"
+#include "runs/run/manifest.h"
 
 namespace tine {
 

@@ -7,6 +7,7 @@
 
 #include "base/quoted.h"
 #include "data/store/file_cursor.h"
+#include "execute/judge/judge.h"
 #include "execute/judge/simulator_error.h"
 #include "runs/run/cause.h"
 #include "runs/run/run_id.h"
@@ -145,10 +146,16 @@ void MarkUnneededWaivers(TestCases& cases) {
     }
   };
   for_each_test(/*is_green=*/false, [&](const TestCase& test, std::vector<const Waiver*>& not_needed) {
-    const std::string reason = test.reason();
+    std::vector<std::pair<std::uint32_t, std::string>> used;
+    for (const Finding& finding : test.findings) {
+      if (finding.waiver) used.emplace_back(*finding.waiver, finding.Sentence());
+    }
     std::erase_if(not_needed, [&](const Waiver* waiver) {
-      const bool is_needed = test.error || test.is_pending ? waiver->Covers(test.name)
-                                                           : test.waived && FindWaiver({waiver, 1}, test.name, reason);
+      const auto has_error = [&](const auto& one) {
+        return one.first == waiver - test.waivers->data() || FindWaiver({waiver, 1}, test.name, one.second);
+      };
+      const bool is_needed =
+          test.error || test.is_pending ? waiver->Covers(test.name) : std::ranges::any_of(used, has_error);
       if (is_needed) needed.insert(key_of(*waiver));
       return is_needed;
     });
@@ -158,6 +165,20 @@ void MarkUnneededWaivers(TestCases& cases) {
     const auto last = std::find_if(not_needed.rbegin(), not_needed.rend(), covers);
     if (last != not_needed.rend()) test.unneeded_waiver = (*last)->reason;
   });
+}
+
+// Two sections may have one name, if their tests' numbers differ. Only one of them can have seeds that are drawn.
+void MarkPeers(const TestList& list, TestCases& cases) {
+  using enum TestCase::Peers;
+  std::unordered_map<std::string_view, std::set<std::uint32_t>> listed_setups;
+  for (std::size_t i = 0; i < cases.size(); ++i) {
+    if (!cases[i].is_numbered || !cases[i].name.ends_with(fmt::format("-{}", list.tests[i].seed))) continue;
+    cases[i].peers = kListed;
+    listed_setups[cases[i].section()].insert(list.tests[i].setup);
+  }
+  for (TestCase& test : cases) {
+    if (test.peers == kListed && listed_setups.at(test.section()).size() > 1) test.peers = kNone;
+  }
 }
 
 Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
@@ -185,8 +206,10 @@ Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
     test.is_pending = outcome.verdict == kUnfinished && !IsFinished(record.status);
     if (outcome.verdict != kUnfinished) test.cpu_time = outcome.cpu_time;
     if (outcome.verdict == kUnfinished && !test.is_pending) test.error = WhyUnfinished(outcome.reason, record);
-    if (outcome.verdict == kFailed || test.timed_out) test.SetFailure(std::move(outcome.reason));
+    if (outcome.verdict == kFailed || test.timed_out)
+      test.SetFailure(std::move(outcome.reason), std::move(outcome.findings));
   }
+  MarkPeers(list, cases);
   MarkUnneededWaivers(cases);
   return cases;
 }
@@ -225,12 +248,25 @@ std::string_view ToString(TestVerdict verdict) {
   return kWords.at(std::to_underlying(verdict));
 }
 
-void TestCase::SetFailure(std::optional<std::string> why) {
+void TestCase::SetFailure(std::optional<std::string> why, Findings found) {
   failure = std::move(why);
   waived.reset();
-  if (const Waiver* waiver = failure && waivers ? FindWaiver(*waivers, name, *failure) : nullptr) {
-    waived = {*std::exchange(failure, std::nullopt), waiver->reason};
+  findings = std::move(found);
+  if (!failure) findings.clear();
+  if (!failure || !waivers) return;
+  if (findings.empty()) findings = JudgementOf(FindingOfReason(*failure), *waivers, name).findings;
+  if (const auto place = findings.front().waiver; AreAllWaived(findings) && place < waivers->size()) {
+    waived = {*std::exchange(failure, std::nullopt), (*waivers)[place.value_or(0)].reason};
   }
+}
+
+Findings FindingsOf(const TestCase& test) {
+  if (!test.findings.empty() || (!test.failure && !test.waived)) return test.findings;
+  return {FindingOfReason(test.reason().substr(0, Step::kMostFailureBytes))};
+}
+
+std::string TestCase::identity() const {
+  return peers == Peers::kNone ? name : fmt::format("{}{}", section(), peers == Peers::kListed ? "/listed" : "");
 }
 
 TestVerdict TestCase::verdict() const {

@@ -56,23 +56,40 @@ struct TestCase {
   std::shared_ptr<const std::vector<Waiver>> waivers;  // Those of its section. May be null.
   std::string unneeded_waiver;  // The reason of one that covers it, if it has passed and no test needed that.
   bool is_repeat = false;       // It has passed, but only as a copy of an earlier test of its section.
+  Findings findings;            // Of a list's test that has failed, or is waived. See FindingsOf.
+  std::string new_error;        // Its first finding that is new, unless that is the one of its reason.
+
+  // With which tests of another run it is compared.
+  enum class Peers : std::uint8_t {
+    kDrawn,   // Those of its section whose seeds are drawn for each run; or it has no section.
+    kListed,  // Those of its section whose seeds are listed.
+    kNone,    // Only itself, since two sections with listed seeds have its name.
+    kLast = kNone,
+  };
+  Peers peers = Peers::kDrawn;
   // For a RunDigest.
   TINE_FIELDS(task, count, failure, error, name, shares_name, seed, is_numbered, cpu_time, timed_out, is_left_over,
               is_reason_partial, is_pending, running_for, waived, unneeded_waiver, is_repeat)
+  TINE_ADDED_FIELDS(findings, peers)
 
-  // Sets `failure` or `waived`, or clears both.
-  void SetFailure(std::optional<std::string> why);
+  // Sets `failure` or `waived`, or clears both. `found` is empty if earlier rules judged it.
+  void SetFailure(std::optional<std::string> why, Findings found = {});
   bool is_green() const { return !failure && !error && !waived; }
   bool is_new() const { return novelty > Novelty::kOld; }
   TestVerdict verdict() const;
   std::string reason() const { return waived ? waived->failure : failure.value_or(error.value_or("")); }
   // What it has in common with the other seeds of its section, from night to night: "random-". Or else its name.
   std::string_view section() const;
+  // The same for all its peers, in every run of its job.
+  std::string identity() const;
   // Its name, or else its id.
   std::string label() const;
   // What to give --task, as a word for the shell.
   std::string task_word() const;
 };
+
+// Of any case that has failed or is waived. If it has none of its own, one is made from its reason.
+Findings FindingsOf(const TestCase& test);
 
 using TestCases = std::deque<TestCase>;
 

@@ -15,6 +15,8 @@ namespace {
 
 // How far to look past runs that were cancelled or refused.
 constexpr unsigned kMostRunsBack = 4;
+// And past the tries of a gate.
+constexpr unsigned kMostTriesBack = 100;
 
 Result<TestCases> ReadEndedTests(RunService& service, const RunSummary& run) {
   if (!MayHaveUnpassedTests(run)) return TestCases();
@@ -24,25 +26,46 @@ Result<TestCases> ReadEndedTests(RunService& service, const RunSummary& run) {
   return tests;
 }
 
+std::string FirstLineOf(const TestCase& test) {
+  const std::string reason = test.reason();
+  return WholeLetters(reason.substr(0, std::min(reason.find('\n'), Step::kMostFailureBytes)));
+}
+
+std::string SentenceOf(const Finding& finding) { return WholeLetters(finding.Sentence()); }
+
 // Compares one run's failures with its job's earlier runs, from the last one backwards.
 class Comparison {
  public:
   explicit Comparison(RunTests& run)
-      : job_(run.run.job_key()), back_to_(run.run.submit_time), own_(run.run.id), baseline_(run.run.baseline) {
+      : job_(run.run.job_key()),
+        back_to_(run.run.submit_time),
+        own_(run.run.id),
+        baseline_(run.run.baseline),
+        night_(run.run.night),
+        is_late_gate_(run.is_late_gate) {
     // A second rerun would be old beside the first, and so its group's error would be new no more.
     const bool is_rerun = RunNamedBy(run.run.name, kRerunPrefix) || RunNamedBy(run.run.name, kTrialPrefix);
     for (TestCase& test : run.tests) {
       test.novelty = Novelty::kUnknown;
+      test.new_error.clear();
       if (!is_rerun && test.failure && !test.name.empty() && !test.is_reason_partial) open_.push_back(&test);
     }
-    if (!open_.empty()) AddFirstErrors(run.tests, signatures_);
+    if (!open_.empty()) AddEvidence(run.tests);
   }
 
-  bool is_done() const { return open_.empty(); }
+  bool is_done() const { return open_.empty() || runs_back_ >= kMostRunsBack || tries_back_ >= kMostTriesBack; }
   JobKey job() const { return job_; }
   LastRuns::Time back_to() const { return back_to_; }
 
-  void PassOver(const RunSummary& run) { back_to_ = run.submit_time; }
+  // A change that a gate may have refused must not make its own failures old.
+  bool IsTryOfGate(const RunSummary& run) const {
+    return run.status != RunStatus::kOk &&
+           (run.is_gate || (is_late_gate_ && (run.night.empty() || run.night == night_)));
+  }
+  void PassOver(const RunSummary& run) {
+    back_to_ = run.submit_time;
+    ++(IsTryOfGate(run) ? tries_back_ : runs_back_);
+  }
   void Stop() { open_.clear(); }
 
   std::optional<RunId> baseline() const { return is_done() ? std::nullopt : baseline_; }
@@ -57,25 +80,32 @@ class Comparison {
 
   void Add(const RunSummary& run, const TestCases& tests) {
     back_to_ = run.submit_time;
-    AddFirstErrors(tests, signatures_);
-    std::unordered_map<std::string_view, Earlier> by_section;
-    for (const TestCase* test : open_) by_section[test->section()];
+    ++runs_back_;
+    AddEvidence(tests);
+    // By identity and by name, since one of the runs may have had only some of the sections.
+    std::unordered_map<std::string, Earlier> earliers;
+    for (const TestCase* test : open_) earliers[test->identity()], earliers[test->name];
     for (const TestCase& test : tests) {
-      const std::string* error = test.failure || test.waived ? &*errors_.insert(SignatureFor(test)).first : nullptr;
-      const auto earlier = by_section.find(test.section());
-      if (earlier == by_section.end()) continue;
-      earlier->second.was_there = true;
-      earlier->second.was_unfinished |= test.verdict() == TestVerdict::kUnfinished;
-      if (error != nullptr) earlier->second.errors.insert(*error);
+      std::vector<std::string_view> errors;
+      for (const std::string& sentence : SentencesOf(test))
+        errors.emplace_back(*errors_.insert(signatures_.Of(sentence)).first);
+      for (const std::string& key : {test.identity(), test.name}) {
+        const auto earlier = earliers.find(key);
+        if (earlier == earliers.end()) continue;
+        earlier->second.was_there = true;
+        earlier->second.was_unfinished |= test.verdict() == TestVerdict::kUnfinished;
+        earlier->second.errors.insert(errors.begin(), errors.end());
+      }
     }
     const bool may_have_forked_more = run.test_count == 0 && run.status != RunStatus::kOk;
     std::erase_if(open_, [&](TestCase* test) {
-      const Earlier& earlier = by_section.at(test->section());
-      const std::string error = SignatureFor(*test);
-      if (earlier.errors.contains(error)) return test->novelty = Novelty::kOld, true;
+      const Earlier& of_peers = earliers.at(test->identity());
+      const Earlier& earlier = of_peers.was_there ? of_peers : earliers.at(test->name);
+      const std::optional<std::string> error = FindNew(*test, earlier.errors);
+      if (!error) return test->novelty = Novelty::kOld, true;
       const bool is_in_doubt = !earlier.was_there && may_have_forked_more;
       if (earlier.was_unfinished || (is_in_doubt && !IsAnswer(run.status))) return false;
-      test->novelty = errors_.contains(error) ? Novelty::kNewTest : Novelty::kNewError;
+      test->novelty = errors_.contains(*error) ? Novelty::kNewTest : Novelty::kNewError;
       return !is_in_doubt;
     });
   }
@@ -99,12 +129,46 @@ class Comparison {
     return {};
   }
 
-  std::string SignatureFor(const TestCase& test) const { return signatures_.Of(FirstErrorOf(test)); }
+  // The reason's first line is among them, since that is all that a test of earlier rules has.
+  static std::vector<std::string> SentencesOf(const TestCase& test) {
+    if (!test.failure && !test.waived) return {};
+    std::vector sentences = {FirstLineOf(test)};
+    for (const Finding& finding : test.findings) {
+      if (std::string sentence = SentenceOf(finding); sentence != sentences[0])
+        sentences.push_back(std::move(sentence));
+    }
+    return sentences;
+  }
+
+  void AddEvidence(const TestCases& tests) {
+    for (const TestCase& test : tests) {
+      for (const std::string& sentence : SentencesOf(test)) signatures_.Add(sentence);
+    }
+  }
+
+  // The signature of its first finding that is neither waived nor among `known`. It also sets its `new_error`.
+  std::optional<std::string> FindNew(TestCase& test, const std::set<std::string_view>& known) const {
+    test.new_error.clear();
+    const Findings findings = FindingsOf(test);
+    if (findings.size() == 1 && known.contains(signatures_.Of(FirstLineOf(test)))) return std::nullopt;
+    for (const Finding& finding : findings) {
+      if (finding.waiver) continue;
+      std::string signature = signatures_.Of(SentenceOf(finding));
+      if (known.contains(signature)) continue;
+      if (&finding != &findings.front()) test.new_error = SentenceOf(finding);
+      return signature;
+    }
+    return std::nullopt;
+  }
 
   JobKey job_;
   LastRuns::Time back_to_;
   RunId own_;
   std::optional<RunId> baseline_;
+  std::string night_;
+  bool is_late_gate_;
+  unsigned runs_back_ = 0;
+  unsigned tries_back_ = 0;
   std::vector<TestCase*> open_;
   Signatures signatures_;
   std::unordered_set<std::string> errors_;  // Of all the runs that have been added.
@@ -152,7 +216,7 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const La
   }
   const std::map<RunId, RunDigest> of_baselines = FetchDigests(service, baselines);
   for (Comparison& one : open) TRY(one.UseBaseline(service, of_baselines));
-  for (unsigned back = 0; back < kMostRunsBack; ++back) {
+  for (unsigned back = 0;; ++back) {
     open.remove_if([](const Comparison& one) { return one.is_done(); });
     if (open.empty()) break;
     std::vector<std::pair<JobKey, LastRuns::Time>> wanted;
@@ -164,11 +228,15 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const La
     std::vector<RunSummary> to_read;
     for (const Comparison& one : open) {
       const RunSummary* last = last_runs.Find(one.job(), one.back_to());
-      if (last != nullptr) to_read.push_back(*last);
+      if (last != nullptr && !one.IsTryOfGate(*last)) to_read.push_back(*last);
     }
     const std::map<RunId, RunDigest> digests = FetchDigests(service, to_read);
     for (Comparison& one : open) {
       const RunSummary* last = last_runs.Find(one.job(), one.back_to());
+      if (last != nullptr && one.IsTryOfGate(*last)) {
+        one.PassOver(*last);
+        continue;
+      }
       const Result<TestCases> before = last == nullptr              ? TestCases()
                                        : digests.contains(last->id) ? digests.at(last->id).tests.tests
                                                                     : ReadEndedTests(service, *last);
@@ -184,6 +252,11 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const La
     }
   }
   return {};
+}
+
+bool HasNothingNew(const TestCases& tests) {
+  return std::ranges::all_of(
+      tests, [](const TestCase& test) { return !test.error && (!test.failure || test.novelty == Novelty::kOld); });
 }
 
 std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
@@ -216,10 +289,7 @@ std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
   return groups;
 }
 
-std::string FirstErrorOf(const TestCase& test) {
-  const std::string reason = test.reason();
-  return WholeLetters(reason.substr(0, std::min(reason.find('\n'), Step::kMostFailureBytes)));
-}
+std::string FirstErrorOf(const TestCase& test) { return test.new_error.empty() ? FirstLineOf(test) : test.new_error; }
 
 void AddFirstErrors(const TestCases& tests, Signatures& signatures) {
   for (const TestCase& test : tests) {

@@ -1,8 +1,8 @@
 // Tests that failed in the same way, and which of them are new.
 #pragma once
 
-#include "tools/client/run_service.h"
 #include "execute/judge/signature.h"
+#include "tools/client/run_service.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -12,6 +12,8 @@ struct RunTests {
   RunSummary run;
   TestCases tests;
   std::optional<std::chrono::nanoseconds> time_left;  // An estimate.
+  // It is put to --fail-on new only now. So may its job's earlier tries have been, and they do not say so.
+  bool is_late_gate = false;
 };
 
 // Whether it has ended, and has tests with names, of which some may not have passed. A run that is ok can have.
@@ -35,9 +37,13 @@ class LastRuns {
 };
 
 // Sets each failure's `novelty`, by its run's baseline, or else by the last earlier run of its job that did not leave
-// its section unfinished, or end before forking it. If there is none, or on an error, it stays unknown.
+// its section unfinished, or end before forking it, and was no gate's. A test is old only if each of its findings is.
+// If there is none, or on an error, it stays unknown.
 // `listed` may be LastRuns::Before of these runs, and of any others.
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed = nullptr);
+
+// After MarkNewFailures: whether --fail-on new lets a list's tests through.
+bool HasNothingNew(const TestCases& tests);
 
 struct TestGroup {
   struct Member {
@@ -55,7 +61,7 @@ struct TestGroup {
 // Of the tests that failed or timed out, by their signatures. New errors come first, and then larger groups.
 std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs);
 
-// Of a test that has a `failure`: its first line.
+// Of a test that has a `failure`: its `new_error`, or else the first line of its reason.
 std::string FirstErrorOf(const TestCase& test);
 void AddFirstErrors(const TestCases& tests, Signatures& signatures);
 

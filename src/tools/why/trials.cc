@@ -21,16 +21,27 @@ std::string DescribeVerdict(const Trial& trial) {
 
 Likeness CompareErrors(const TestCase& one, const TestCase& other) {
   if (!one.failure || !other.failure || one.timed_out != other.timed_out) return Likeness::kNone;
-  Signatures signatures;
-  for (const TestCase* test : {&one, &other}) signatures.Add(FirstErrorOf(*test));
-  const auto without_lines = [&](const TestCase& test) {
-    static const RE2 kLine(R"((\.\w+[:(])\d+)", RE2::Latin1);
-    std::string signature = signatures.Of(FirstErrorOf(test));
-    RE2::GlobalReplace(&signature, kLine, R"(\1)");
-    return signature;
-  };
-  if (signatures.Of(FirstErrorOf(one)) == signatures.Of(FirstErrorOf(other))) return Likeness::kSame;
-  return without_lines(one) == without_lines(other) ? Likeness::kAtOtherLine : Likeness::kNone;
+  // The error that is asked about may be behind another, or before it.
+  const Findings wanted = FindingsOf(other);
+  const std::string error = other.new_error.empty() ? wanted.front().Sentence() : other.new_error;
+  std::vector<std::pair<std::string, std::string>> pairs;
+  for (const Finding& finding : FindingsOf(one)) pairs.emplace_back(finding.Sentence(), error);
+  if (one.findings.empty() || other.findings.empty()) pairs.emplace_back(FirstErrorOf(one), FirstErrorOf(other));
+  Likeness likeness = Likeness::kNone;
+  for (const auto& [ones, others] : pairs) {
+    Signatures signatures;
+    signatures.Add(ones);
+    signatures.Add(others);
+    const auto without_lines = [&](const std::string& sentence) {
+      static const RE2 kLine(R"((\.\w+[:(])\d+)", RE2::Latin1);
+      std::string signature = signatures.Of(sentence);
+      RE2::GlobalReplace(&signature, kLine, R"(\1)");
+      return signature;
+    };
+    if (signatures.Of(ones) == signatures.Of(others)) return Likeness::kSame;
+    if (without_lines(ones) == without_lines(others)) likeness = Likeness::kAtOtherLine;
+  }
+  return likeness;
 }
 
 Trials::~Trials() {
