@@ -9,7 +9,15 @@
 
 namespace tine {
 
-bool Waiver::Covers(std::string_view name) const { return is_for_section || test == name || MatchesGlob(test, name); }
+bool IsNamedLikeSeed(std::string_view name, std::string_view section) {
+  const std::size_t dash = name.find_last_not_of("0123456789");
+  return dash == section.size() && dash + 1 < name.size() && name[dash] == '-' && name.starts_with(section);
+}
+
+bool Waiver::Covers(std::string_view name) const {
+  if (is_for_seeds && IsNamedLikeSeed(name, test) && std::ranges::count(others, name) == 0) return true;
+  return is_for_section || test == name || MatchesGlob(test, name);
+}
 
 bool Waiver::Matches(std::string_view line) const { return RE2::PartialMatch(line, *CompiledPattern(error)); }
 

@@ -20,12 +20,18 @@ struct Waiver {
   std::string error;  // For RE2.
   std::string reason;
   bool is_for_section = false;  // `test` names the section that has it, and so stands for all its seeds.
+  // For one that the whole list has: `test` names a section with seeds. `others` are named like those, but are not.
+  bool is_for_seeds = false;
+  std::vector<std::string> others;
   TINE_FIELDS(test, error, reason, is_for_section)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(is_for_seeds, others)
 
   bool Covers(std::string_view name) const;
   bool Matches(std::string_view line) const;
 };
+
+// Whether `name` is that of the section, a dash and a number.
+bool IsNamedLikeSeed(std::string_view name, std::string_view section);
 
 // The first that covers the test of that name and matches the first line of its reason. Null if there is none.
 const Waiver* FindWaiver(std::span<const Waiver> waivers, std::string_view name, std::string_view reason);

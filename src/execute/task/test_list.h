@@ -42,7 +42,7 @@ struct TestSetup {
   std::uint32_t own_argument_count = 0;            // The last of `arguments`. The others are the top's.
   std::optional<CommandSetup> command;             // It runs in place of the job's program.
   std::optional<std::string> excuse;               // A line that matches it is no simulator's error.
-  std::vector<Waiver> waivers;                     // Those that cover any of its tests.
+  std::vector<Waiver> waivers;                     // Before kRulesOfFindings: those that cover any of its tests.
   std::optional<CommandSetup> before, after;       // They run around it. See test_steps.h.
   std::vector<std::string> seeded_files;           // The names of those of its files that its seed has chosen.
   // These two are only for the scheduler, and are in no hash.
@@ -88,8 +88,13 @@ struct TestList {
   std::optional<SharedBoot> boot;
   std::optional<CommandPlace> commands;   // If any test is one, or has steps.
   std::optional<double> seed_multiplier;  // Only so that --failed-in finds the same tests.
+  std::vector<Waiver> waivers;            // From kRulesOfFindings.
   TINE_FIELDS(file_sets, setups, tests, boot)
-  TINE_ADDED_FIELDS(commands, seed_multiplier)
+  TINE_ADDED_FIELDS(commands, seed_multiplier, waivers)
+
+  const std::vector<Waiver>& WaiversOf(const TestSetup& setup) const {
+    return waivers.empty() ? setup.waivers : waivers;
+  }
 
   // kBadInput if it has no test, two of one name, a name that no folder or file can have, or a place that is empty.
   Result<> Check() const;

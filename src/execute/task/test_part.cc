@@ -173,7 +173,8 @@ Result<JudgedPart> TestPart::PartThatEnded(const TaskResult& result) {
                             : step_ == NameOf(kBefore) ? kBefore
                                                        : kAfter,
                     .failure = std::move(failure),
-                    .timed_out = result.test && result.test->timed_out};
+                    .timed_out = result.test && result.test->timed_out,
+                    .waivers = waivers()};
 }
 
 Result<Judgement> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blobs) {
@@ -206,7 +207,7 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judg
   if (!needs_evidence) TRY(logs.Find(files_));
   if (judged.may_go_on) judged.Add(TRY(JudgeTest(std::move(part), setup(), logs, rules_version(), files_, blobs)));
   if (const Warning* seeds = transcriber_.FindWarning(abi::Warn::Kind::kSeeds); seeds != nullptr && !judged.reason) {
-    judged = JudgementOf({.kind = Finding::Kind::kNoEvidence, .text = seeds->text}, setup().waivers, test_->name);
+    judged = JudgementOf({.kind = Finding::Kind::kNoEvidence, .text = seeds->text}, waivers(), test_->name);
   }
   const std::optional<std::string>& failure = judged.reason;
   if (result.test) {

@@ -33,6 +33,7 @@ class TestPart {
   abi::Test Describe() const;
   const TestSetup& setup() const;
   std::vector<const FileSet*> FileSets() const;
+  std::span<const Waiver> waivers() const { return list_->WaiversOf(setup()); }
   // These are as abi::Call::kArguments, kEnvironment and kSeededTexts answer.
   std::vector<std::string> Arguments() const { return FillInSeed(WrittenArguments()); }
   std::vector<std::string> Environment() const { return FillInSeed(WrittenEnvironment()); }

@@ -215,7 +215,7 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   if (failure) {
     // The bench never ran if `before` has failed.
     judged.Add(failure->findings.empty()
-                   ? JudgementOf(FindingOfReason(failure->reason), test_.setup().waivers, test_.name())
+                   ? JudgementOf(FindingOfReason(failure->reason), test_.waivers(), test_.name())
                    : Judgement{failure->findings, failure->reason, failure->may_go_on && !before.failure});
     result.exit_code = failure->exit_code;
     result.test->timed_out = failure->timed_out;

@@ -52,7 +52,6 @@ Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestL
   part.pass = setup.pass;
   part.fail = setup.fail;
   part.excuse = setup.excuse;
-  part.waivers = setup.waivers;
   part.expect = setup.expect;
   // A test may have sent its text to a file of just that name.
   for (const std::string log : {kStdoutLog, kStderrLog})

@@ -19,8 +19,8 @@ struct TestLogs {
   void FollowMove(const std::string& from, const std::string& to);
 };
 
-// `files` are those of a part that has ended, with its text. `part` says which it is, and how it ended; the rest is
-// filled in from `setup` and `logs`.
+// `files` are those of a part that has ended, with its text. `part` says which it is, how it ended, and its waivers;
+// the rest is filled in from `setup` and `logs`.
 Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestLogs& logs, std::uint64_t rules_version,
                             OutFiles& files, BlobSource& inputs);
 

@@ -26,7 +26,7 @@ struct Flags {
 };
 
 Result<std::vector<RunSummary>> ListRuns(RunService& service, const Flags& flags) {
-  const RunFilter filter{TRY(ParseSince(flags.since)), flags.user};
+  const RunFilter filter{TRY(ParseSince(flags.since)), flags.user, "", /*drops_copies=*/true};
   std::vector<RunSummary> runs =
       TRY(service.ListSome({.since = filter.since, .user = flags.user, .name = flags.job})).runs;
   std::erase_if(runs, [&](const RunSummary& run) { return run.name != flags.job; });
@@ -43,7 +43,10 @@ History Read(RunService& service, std::span<const RunSummary> runs, const Flags&
   History history(runs.size());
   ForEachWithService(service, flags.cluster, runs.size(), kRunsForEachThread,
                      [&](RunService& own, std::size_t i) { history[i] = ReadRunTally(own, runs[i], flags.test); });
-  if (flags.test.empty()) return history;
+  if (flags.test.empty()) {
+    ReadWhoPassed(service, history);
+    return history;
+  }
   std::erase_if(history, [](const RunTally& past) { return past.test_count() == 0 && past.why_unread.empty(); });
   return history;
 }

@@ -33,9 +33,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // A program that was built for other rules passes: refusing it is up to whoever would run it.
-Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, const JobFlags& flags,
+Result<> CheckProgram(const fs::path& path, const Result<abi::Descriptor>& descriptor, const JobFlags& flags,
                       const std::optional<ListFile>& list) {
-  const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, file).ReadAll()));
   Result<> verdict = descriptor ? Result<>() : std::unexpected(descriptor.error());
   const bool has_variables = !flags.environment.empty() || (list && list->HasVariables());
   if (verdict && list) verdict = CheckRulesHaveLists(descriptor->rules_version);
@@ -174,7 +173,9 @@ Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& l
   const fs::path path = is_named ? flags.program : EmptyBenchPath();
   TRY(CheckCouldBeProgram(path));
   spec_.job.program = TRY(AddFile(path));
-  return CheckProgram(path, spec_.job.program, user_files_, flags, list);
+  const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(user_files_, spec_.job.program).ReadAll()));
+  if (descriptor) rules_version_ = descriptor->rules_version;
+  return CheckProgram(path, descriptor, flags, list);
 }
 
 Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs) {
@@ -200,10 +201,11 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   for (ListFile::Section& top : file.tops) {
     for (const auto& [name, value] : spec_.job.environment) top.setup.environment.erase(name);
   }
-  const TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs,
-                                        std::bind_front(&Job::AddFile, this), images_.emplace(flags.destinations)));
+  TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this),
+                                  images_.emplace(flags.destinations)));
   spec_.test_count = list.tests.size();
-  spec_.has_waivers = std::ranges::any_of(list.setups, [](const TestSetup& setup) { return !setup.waivers.empty(); });
+  AddWaivers(file, rules_version_, list);
+  spec_.has_waivers = !file.waivers.empty();
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);

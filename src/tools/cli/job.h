@@ -73,6 +73,7 @@ class Job {
   Result<> TakeLogFrom(RunService& saved_runs, const std::string& run);
 
   RunSpec spec_;
+  std::uint64_t rules_version_ = 0;  // Its program's.
   LocalFiles user_files_;
   std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;

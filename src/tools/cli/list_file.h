@@ -71,6 +71,7 @@ struct ListFile {
   std::vector<Source> sources;
   std::vector<Section> tops;  // That of `path`, and then that of each included file that has tests.
   std::vector<Section> tests;
+  std::vector<Waiver> waivers;
   std::optional<SharedBoot> boot;  // With only its time.
 };
 

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/quoted.h"
+#include "execute/judge/finding.h"
 
 namespace tine {
 namespace {
@@ -53,25 +54,39 @@ Result<> ReadWaivers(const toml::table& root, std::uint32_t lines_before, ListFi
   const toml::node* tables = root.get("waive");
   if (tables == nullptr) return {};
   if (!tables->is_array_of_tables()) return file.Complain(lines_before + tables->source().begin.line, kExample);
-  std::uint64_t bytes = 0;
-  for (std::size_t count = 0; const toml::node& table : *tables->as_array()) {
+  for (const toml::node& table : *tables->as_array()) {
     const std::uint32_t line = lines_before + table.source().begin.line;
-    if (++count > kMostWaivers) {
+    if (file.waivers.size() == kMostWaivers) {
       return file.Complain(line, fmt::format("here the list passes {} waivers; join some with a glob", kMostWaivers));
     }
-    Waiver waiver = TRY(ReadWaiver(*table.as_table(), lines_before, file));
-    const std::uint64_t before = bytes;
-    for (ListFile::Section& section : file.tests) {
-      waiver.is_for_section = waiver.test == section.name;
-      if (!CoversAny(waiver, section)) continue;
-      section.setup.waivers.push_back(waiver);
-      TRY(file.CheckSize(line, bytes += Encode(waiver).size()));
+    Waiver& waiver = file.waivers.emplace_back(TRY(ReadWaiver(*table.as_table(), lines_before, file)));
+    for (const ListFile::Section& section : file.tests) {
+      const bool has_seeds = !std::holds_alternative<std::monostate>(section.seeds);
+      waiver.is_for_seeds |= has_seeds && section.name == waiver.test;
+      if (!has_seeds && IsNamedLikeSeed(section.name, waiver.test)) waiver.others.push_back(section.name);
     }
-    if (bytes > before) continue;
+    if (!waiver.is_for_seeds) waiver.others.clear();
+    if (waiver.is_for_seeds || std::ranges::any_of(file.tests, std::bind_front(CoversAny, std::cref(waiver)))) continue;
     return file.Complain(
         line, fmt::format("no test is named {}; give this waiver a test's name or a glob", Quoted(waiver.test)));
   }
   return {};
+}
+
+void AddWaivers(const ListFile& file, std::uint64_t rules_version, TestList& list) {
+  if (rules_version >= kRulesOfFindings) {
+    list.waivers = file.waivers;
+    return;
+  }
+  for (const Waiver& waiver : file.waivers) {
+    std::set<std::uint32_t> setups;
+    for (const ListedTest& test : list.tests) {
+      if (!waiver.Covers(test.name) || !setups.insert(test.setup).second) continue;
+      const bool is_for_section = waiver.is_for_seeds && IsNamedLikeSeed(test.name, waiver.test);
+      list.setups[test.setup].waivers.push_back(
+          {.test = waiver.test, .error = waiver.error, .reason = waiver.reason, .is_for_section = is_for_section});
+    }
+  }
 }
 
 Result<> CheckErrorPattern(const std::string& pattern) {
@@ -88,8 +103,8 @@ Result<> CheckErrorPattern(const std::string& pattern) {
 }
 
 bool PardonsAny(const ListFile& file) {
-  return std::ranges::any_of(
-      file.tests, [](const ListFile::Section& test) { return test.setup.excuse || !test.setup.waivers.empty(); });
+  return !file.waivers.empty() ||
+         std::ranges::any_of(file.tests, [](const ListFile::Section& test) { return test.setup.excuse.has_value(); });
 }
 
 }  // namespace tine

@@ -6,8 +6,11 @@
 
 namespace tine {
 
-// Gives each section of `file` those waivers of `root` that cover any of its tests. Every error is kBadInput.
+// Adds the waivers of `root` to `file`, which has all its tests. Every error is kBadInput.
 Result<> ReadWaivers(const toml::table& root, std::uint32_t lines_before, ListFile& file);
+
+// The nodes that can run a program of earlier rules may look for them only in each setup.
+void AddWaivers(const ListFile& file, std::uint64_t rules_version, TestList& list);
 
 // kBadInput unless it is an expression that tells some lines from others, or empty.
 Result<> CheckErrorPattern(const std::string& pattern);

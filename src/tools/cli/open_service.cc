@@ -123,7 +123,8 @@ Result<RunId> ResolveRun(RunService& service, const std::string& text) {
 }
 
 Result<std::vector<RunSummary>> ResolveNight(RunService& service, const std::string& night) {
-  std::vector<RunSummary> runs = RunFilter{.night = night}.Apply(TRY(service.ListSome({.night = night})).runs);
+  std::vector<RunSummary> runs =
+      RunFilter{.night = night, .drops_copies = true}.Apply(TRY(service.ListSome({.night = night})).runs);
   if (!runs.empty()) return runs;
   return Fail(ErrorKind::kNotFound, "no run was submitted with --night {}; `tine ls` shows each run's", Quoted(night));
 }

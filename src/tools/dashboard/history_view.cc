@@ -34,7 +34,8 @@ Result<Json> HistoryView(RunService& service, RunId run, const std::optional<Tas
   const RunSummary own = manifest.Summary();
   if (IsTooLarge(own)) return Fail(ErrorKind::kBadInput, "this job is too large for the page; use `tine history`");
   const std::string test = task ? TRY(NameOfSection(service, manifest, *task)) : "";
-  std::vector<RunSummary> runs = RunFilter().Apply(TRY(service.ListSome({.user = own.user, .name = own.name})).runs);
+  std::vector<RunSummary> runs =
+      RunFilter{.drops_copies = true}.Apply(TRY(service.ListSome({.user = own.user, .name = own.name})).runs);
   std::erase_if(runs, [&](const RunSummary& other) { return other.job_key() != own.job_key(); });
 
   std::vector<RunTally> history;
@@ -47,6 +48,7 @@ Result<Json> HistoryView(RunService& service, RunId run, const std::optional<Tas
   }
   if (history.empty()) return Fail(ErrorKind::kNotFound, "no finished run of this job has that test yet");
   std::ranges::reverse(history);
+  if (test.empty()) ReadWhoPassed(service, history);
   Json view = HistoryJson(history, test);
   Json& failing = view["failing"];
   const bool has_all_streaks = failing.size() <= kMostStreaks;

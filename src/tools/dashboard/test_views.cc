@@ -73,6 +73,7 @@ Json GroupsJson(std::span<const TestGroup> groups) {
                     {"count", group.members.size()},
                     {"new_count", group.new_count},
                     {"new_error", group.is_new_error},
+                    {"old_error", group.is_old_error},
                     {"tests", std::move(tests)}});
   }
   return list;

@@ -27,13 +27,22 @@ void Add(const TestCase& test, const std::string& word, RunTally& past) {
     past.cpu_time += test.cpu_time.value_or(std::chrono::seconds());
     past.seed = past.test_count() == 1 ? test.seed : std::nullopt;
   }
-  if (test.is_green()) return;
   const bool is_one_of_seeds = test.is_numbered && test.name != word;
-  const auto [known, is_new] =
-      past.unpassed.try_emplace(is_one_of_seeds ? fmt::format("{}*", test.section()) : test.label());
-  if (is_new || BadnessOf(test.verdict()) > BadnessOf(known->second.verdict)) {
-    known->second = {test.verdict(), FirstErrorOf(test)};
+  const std::string name = is_one_of_seeds ? fmt::format("{}*", test.section()) : test.label();
+  std::vector<std::size_t>& names = past.names ? *past.names : past.names.emplace();
+  if (const std::size_t hash = std::hash<std::string>()(name); names.empty() || names.back() != hash)
+    names.push_back(hash);
+  if (test.is_green()) return;
+  const auto [known, is_new] = past.unpassed.try_emplace(name);
+  RunTally::Unpassed& unpassed = known->second;
+  const Findings findings = FindingsOf(test);
+  if (is_new || BadnessOf(test.verdict()) > BadnessOf(unpassed.verdict)) {
+    unpassed.verdict = test.verdict();
+    unpassed.error = FirstErrorOf(test);
+    unpassed.cause = findings.empty() ? "" : SignatureOf(findings.front().Sentence());
+    unpassed.findings.insert(SignatureOf(unpassed.error));  // All that a test of earlier rules has.
   }
+  for (const Finding& finding : findings) unpassed.findings.insert(SignatureOf(finding.Sentence()));
 }
 
 Result<> AddTests(RunService& service, const std::string& word, RunTally& past) {
@@ -41,23 +50,33 @@ Result<> AddTests(RunService& service, const std::string& word, RunTally& past) 
   for (const TestCase& test : TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest))))) {
     if (!test.task.is_root() && IsAskedFor(test, word)) Add(test, word, past);
   }
+  if (past.names) std::ranges::sort(*past.names);
   return {};
 }
 
 // Whether a test that is not among its `unpassed` can be said not to have failed there.
 bool TellsOfAll(const RunTally& past) { return past.why_unread.empty() && past.test_count() > 0; }
 
+bool Lacks(const RunTally& past, const std::string& test) {
+  return past.names && !std::ranges::binary_search(*past.names, std::hash<std::string>()(test));
+}
+
 std::optional<Streak> FindStreak(const std::string& test, std::span<const RunTally> runs) {
   Streak streak{test};
+  bool has_error = true;
   for (const RunTally& past : runs | std::views::reverse) {
     const auto found = past.unpassed.find(test);
     if (found == past.unpassed.end() && TellsOfAll(past)) {
-      streak.before = &past;
-      break;
+      if (streak.before == nullptr || !Lacks(past, test)) streak.before = &past;
+      if (!Lacks(past, test)) break;
     }
     if (found == past.unpassed.end() || found->second.verdict == kUnfinished) continue;
     if (streak.run_count++ == 0) streak.latest = &found->second;
     streak.since = &past;
+    streak.before = nullptr;
+    const std::set<std::string>& then = found->second.findings;
+    has_error = has_error && (then.contains(streak.latest->cause) || then.contains(SignatureOf(streak.latest->error)));
+    if (has_error) streak.error_since = &past;
   }
   return streak.run_count == 0 ? std::nullopt : std::optional(streak);
 }
@@ -85,6 +104,17 @@ RunTally ReadRunTally(RunService& service, const RunSummary& run, const std::str
     return {.run = run, .why_unread = added.error().message};
   }
   return past;
+}
+
+void ReadWhoPassed(RunService& service, std::span<RunTally> runs) {
+  std::vector<std::string> open;
+  for (const Streak& streak : FindStreaks(runs)) open.push_back(streak.test);
+  for (RunTally& past : runs | std::views::reverse) {
+    if (open.empty()) return;
+    if (!TellsOfAll(past)) continue;
+    if (RunTally again{past.run}; !past.names && AddTests(service, "", again)) past.names = std::move(again.names);
+    std::erase_if(open, [&](const std::string& test) { return !past.unpassed.contains(test) && !Lacks(past, test); });
+  }
 }
 
 std::vector<Streak> FindStreaks(std::span<const RunTally> runs) {

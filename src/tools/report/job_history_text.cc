@@ -98,9 +98,11 @@ std::string NameRun(const RunSummary& run) {
 }
 
 std::string Describe(const Streak& streak) {
-  return fmt::format("{} has failed since {}, in {}{}: {}\n{}", OneLine(streak.test), NameRun(streak.since->run),
+  const std::string later =
+      streak.error_since == streak.since ? "" : "\n  and with this error since " + NameRun(streak.error_since->run);
+  return fmt::format("{} has failed since {}, in {}{}{}: {}\n{}", OneLine(streak.test), NameRun(streak.since->run),
                      Counted(streak.run_count, "run"), streak.latest->verdict == kWaived ? ", and is waived" : "",
-                     OneLine(streak.latest->error),
+                     later, OneLine(streak.latest->error),
                      streak.before == nullptr ? "" : fmt::format("  but not in {}\n", NameRun(streak.before->run)));
 }
 
@@ -164,6 +166,7 @@ Json HistoryJson(std::span<const RunTally> runs, const std::string& test) {
                                {"error", streak.latest->error},
                                {"runs", streak.run_count},
                                {"since", BriefJson(streak.since->run)},
+                               {"error_since", BriefJson(streak.error_since->run)},
                                {"not_in", streak.before == nullptr ? Json() : BriefJson(streak.before->run)}});
   }
   return json;

@@ -16,6 +16,14 @@ std::vector<RunSummary> RunFilter::Apply(std::vector<RunSummary> runs) const {
            (!night.empty() && run.night != night);
   });
   std::ranges::sort(runs, {}, [](const RunSummary& run) { return std::pair(run.submit_time, run.id); });
+  // An import into the cluster that still has a run makes a copy with another id.
+  const auto origin_of = [](const RunSummary& run) {
+    return std::tuple(run.submit_time, run.job_key(), run.night, run.status, run.gist.wall_time);
+  };
+  const auto is_copy = [&](const RunSummary& one, const RunSummary& other) {
+    return one.gist.wall_time.count() > 0 && IsFinished(one.status) && origin_of(one) == origin_of(other);
+  };
+  if (drops_copies) runs.erase(std::unique(runs.begin(), runs.end(), is_copy), runs.end());
   return runs;
 }
 

@@ -14,6 +14,7 @@ struct RunFilter {
   std::chrono::milliseconds since{};  // Since 1970. Only a run that had ended by then is left out.
   std::string user;                   // Empty: anyone.
   std::string night;                  // Empty: any, or none.
+  bool drops_copies = false;          // For what counts runs.
 
   // Oldest first.
   std::vector<RunSummary> Apply(std::vector<RunSummary> runs) const;

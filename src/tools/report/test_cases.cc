@@ -186,8 +186,9 @@ Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
   const RunRecord& record = manifest.record;
   TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
   std::vector<std::shared_ptr<const std::vector<Waiver>>> waivers;
+  const auto of_list = list.waivers.empty() ? nullptr : std::make_shared<std::vector<Waiver>>(std::move(list.waivers));
   for (TestSetup& setup : list.setups) {
-    waivers.push_back(setup.waivers.empty() ? nullptr
+    waivers.push_back(setup.waivers.empty() ? of_list
                                             : std::make_shared<std::vector<Waiver>>(std::move(setup.waivers)));
   }
   std::set<std::uint32_t> repeated_setups;

@@ -53,7 +53,7 @@ struct TestCase {
     TINE_FIELDS(failure, reason)
   };
   std::optional<Waived> waived;
-  std::shared_ptr<const std::vector<Waiver>> waivers;  // Those of its section. May be null.
+  std::shared_ptr<const std::vector<Waiver>> waivers;  // Its list's, or its section's. May be null.
   std::string unneeded_waiver;  // The reason of one that covers it, if it has passed and no test needed that.
   bool is_repeat = false;       // It has passed, but only as a copy of an earlier test of its section.
   Findings findings;            // Of a list's test that has failed, or is waived. See FindingsOf.

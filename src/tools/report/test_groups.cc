@@ -15,7 +15,7 @@ namespace {
 
 // How far to look past runs that were cancelled or refused.
 constexpr unsigned kMostRunsBack = 4;
-// And past the tries of a gate.
+// And past earlier tries.
 constexpr unsigned kMostTriesBack = 100;
 
 Result<TestCases> ReadEndedTests(RunService& service, const RunSummary& run) {
@@ -57,14 +57,14 @@ class Comparison {
   JobKey job() const { return job_; }
   LastRuns::Time back_to() const { return back_to_; }
 
-  // A change that a gate may have refused must not make its own failures old.
-  bool IsTryOfGate(const RunSummary& run) const {
-    return run.status != RunStatus::kOk &&
-           (run.is_gate || (is_late_gate_ && (run.night.empty() || run.night == night_)));
+  // A change that a gate may have refused must not make its own failures old, and nor must an earlier try of a night.
+  bool IsEarlierTry(const RunSummary& run) const {
+    const bool is_of_own_night = !night_.empty() && run.night == night_;
+    return run.status != RunStatus::kOk && (run.is_gate || is_of_own_night || (is_late_gate_ && run.night.empty()));
   }
   void PassOver(const RunSummary& run) {
     back_to_ = run.submit_time;
-    ++(IsTryOfGate(run) ? tries_back_ : runs_back_);
+    ++(IsEarlierTry(run) ? tries_back_ : runs_back_);
   }
   void Stop() { open_.clear(); }
 
@@ -228,12 +228,12 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const La
     std::vector<RunSummary> to_read;
     for (const Comparison& one : open) {
       const RunSummary* last = last_runs.Find(one.job(), one.back_to());
-      if (last != nullptr && !one.IsTryOfGate(*last)) to_read.push_back(*last);
+      if (last != nullptr && !one.IsEarlierTry(*last)) to_read.push_back(*last);
     }
     const std::map<RunId, RunDigest> digests = FetchDigests(service, to_read);
     for (Comparison& one : open) {
       const RunSummary* last = last_runs.Find(one.job(), one.back_to());
-      if (last != nullptr && one.IsTryOfGate(*last)) {
+      if (last != nullptr && one.IsEarlierTry(*last)) {
         one.PassOver(*last);
         continue;
       }
@@ -280,7 +280,8 @@ std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
     using enum Novelty;
     groups.push_back({std::get<TestVerdict>(key), std::get<std::string>(key), std::move(members),
                       counts[kNewTest] + counts[kNewError],
-                      counts[kNewError] > 0 && counts[kNewTest] + counts[kOld] == 0});
+                      counts[kNewError] > 0 && counts[kNewTest] + counts[kOld] == 0,
+                      counts[kNewTest] + counts[kOld] > 0});
   }
   std::ranges::sort(groups, std::greater(), [](const TestGroup& group) {
     return std::tuple(group.is_new_error, group.members.size(), std::string_view(group.signature),

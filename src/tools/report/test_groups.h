@@ -56,6 +56,7 @@ struct TestGroup {
   std::vector<Member> members;  // The new ones come first.
   std::size_t new_count = 0;
   bool is_new_error = false;  // The last run of none of its jobs had it.
+  bool is_old_error = false;  // One had. It is neither if no member could be compared.
 };
 
 // Of the tests that failed or timed out, by their signatures. New errors come first, and then larger groups.

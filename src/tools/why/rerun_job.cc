@@ -20,7 +20,7 @@ using Words = std::vector<std::string>;
 
 // With only that test, and what it needs.
 TestList CutToTest(const TestList& whole, std::uint32_t number) {
-  TestList list{.boot = whole.boot, .commands = whole.commands};
+  TestList list{.boot = whole.boot, .commands = whole.commands, .waivers = whole.waivers};
   std::map<std::uint32_t, std::uint32_t> places;
   const auto take_setup = [&](std::uint32_t& place) {
     TestSetup& setup = list.setups.emplace_back(whole.setups[std::exchange(place, list.setups.size())]);
@@ -245,7 +245,7 @@ Result<bool> RerunJob::NeedsInputLog(RunService& service) const {
 // A program of earlier rules would ignore variables, waivers and steps.
 Result<> RerunJob::CheckRulesOfProgram(BlobSource& source) const {
   const bool has_variables = !job_.environment.empty() || (list_ && !setup().environment.empty());
-  const bool pardons = list_ && (setup().excuse || !setup().waivers.empty());
+  const bool pardons = list_ && (setup().excuse || !list_->WaiversOf(setup()).empty());
   const bool has_steps = list_ && (setup().before || setup().after);
   if (is_command() || (!has_variables && !pardons && !has_steps)) return {};
   const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, job_.program).ReadAll()));
@@ -263,7 +263,7 @@ Result<RunId> RerunJob::Submit(RunService& keeper, RunService& service, RunSpec 
   if (list_) TRY(AddTestList(*list_, made, spec.job));
   if (log_) spec.given_log = TRY(WriteFile(made, *log_));
   spec.test_count = list_ ? 1 : 0;
-  spec.has_waivers = list_ && !setup().waivers.empty();
+  spec.has_waivers = list_ && !list_->WaiversOf(setup()).empty();
   spec.groups = sources_.front()->manifest.spec.groups.value_or(Words());
   const std::vector<FileRef> files = spec.Files();
   std::set<FileRef> lacking(files.begin(), files.end());

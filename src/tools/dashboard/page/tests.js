@@ -30,7 +30,8 @@ function merge(runs) {
       const sum = merged.get(group.key);
       sum.count += group.count;
       sum.new_count += group.new_count;
-      sum.new_error &&= group.new_error;
+      sum.old_error ||= group.old_error;
+      sum.new_error = (sum.new_error || group.new_error) && !sum.old_error;
       sum.tests.push(...group.tests.map((test) => ({...test, run})));
       sum.jobs.add(`${run.user}'s ${run.name}`);
     }
