@@ -47,8 +47,9 @@ def check_against_model(tine, program, folder, seed):
         for i, (run, tests) in enumerate(nights)
     ]
     since = {}
-    for run, tests in nights:
-        since = {test: since.get(test, run) for test in tests if tests[test]}
+    for run, tests in nights:  # A night that lacks a test tells nothing of it.
+        since = {test: since.get(test, run) for test in since | tests if tests.get(test, True)}
+    since = {test: run for test, run in since.items() if test in nights[-1][1]}
     assert {one["test"].removesuffix("-*"): one["since"]["run"] for one in job["failing"]} == since
 
     for test in plan:

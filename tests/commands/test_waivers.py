@@ -25,8 +25,8 @@ def expected_verdict(name, lines, exit_code, waivers, excuse):
     if not bad and exit_code == 0:
         return "passed"
     covering = [waiver["error"] for waiver in waivers if fnmatch.fnmatch(name, waiver["test"])]
-    reason = (bad + [""])[0] + (" exit with status" if exit_code else "")
-    return "waived" if all(any(words in text for words in covering) for text in [reason, *bad]) else "failed"
+    findings = bad + (["exit with status"] if exit_code else [])
+    return "waived" if all(any(words in text for words in covering) for text in findings) else "failed"
 
 
 @pytest.mark.parametrize("seed", range(8))

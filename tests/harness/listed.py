@@ -27,9 +27,9 @@ def write_list(folder: Path, tests: dict[str, Keys | list[str]], waive: Any = ()
     return folder / "tests.toml"
 
 
-def by_name(tine: Any, run: str) -> dict[str, Keys]:
+def by_name(tine: Any, run: str, *flags: str) -> dict[str, Keys]:
     """What `tine tests` says of each."""
-    return {test["name"]: test for test in map(json.loads, tine.check("tests", run, "--json").splitlines())}
+    return {test["name"]: test for test in map(json.loads, tine.check("tests", run, "--json", *flags).splitlines())}
 
 
 def verdicts(tine: Any, run: str) -> dict[str, str]:

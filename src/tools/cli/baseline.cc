@@ -17,6 +17,18 @@ bool IsSameBench(const RunSummary& one, const RunSummary& other) {
   return one.name == other.name && (one.place == other.place || one.place == 0 || other.place == 0);
 }
 
+// Of the job's finished runs, oldest first: the last, or all of them if it has only a default name.
+Result<std::vector<RunSummary>> ListLastRuns(RunService& service, const RunSummary& run) {
+  const RunService::Wanted wanted = run.place == 0
+                                        ? RunService::Wanted{.last_before = {{run.job_key(), LastRuns::Time::max()}}}
+                                        : RunService::Wanted{.user = run.user, .name = run.name};
+  std::vector<RunSummary> runs = TRY(service.ListSome(wanted)).runs;
+  std::erase_if(runs,
+                [&](const RunSummary& other) { return other.job_key() != run.job_key() || !IsFinished(other.status); });
+  std::ranges::sort(runs, {}, &RunSummary::submit_time);
+  return runs;
+}
+
 }  // namespace
 
 Result<Baseline> Baseline::Find(RunService& service, const std::optional<std::string>& word) {
@@ -73,14 +85,18 @@ Result<std::optional<RunId>> Baseline::ChooseFor(RunService& service, const RunS
   Apply(run, /*is_alone=*/true);
   if (run.baseline || !spec.is_gate) return run.baseline;
 
-  constexpr LastRuns::Time kNow = LastRuns::Time::max();
-  const LastRuns last_runs = TRY(LastRuns::List(service, {{run.job_key(), kNow}}));
-  const RunSummary* last = last_runs.Find(run.job_key(), kNow);
-  if (last == nullptr || !last->is_gate || last->status == RunStatus::kOk) return std::nullopt;
-  Result<RunTests> tried = ReadUnpassedTests(service, *last);
-  const bool was_let_through = last->status == RunStatus::kFailed && tried && !tried->tests.empty() &&
+  const std::vector<RunSummary> earlier = TRY(ListLastRuns(service, run));
+  if (earlier.empty()) return std::nullopt;
+  // Another bench may have the same place, from a folder of its own.
+  const auto own = std::ranges::find(earlier.rbegin(), earlier.rend(), run.origin, &RunSummary::origin);
+  const RunSummary& last = own == earlier.rend() ? earlier.back() : *own;
+  if (!last.is_gate || last.status == RunStatus::kOk) {
+    return last.id == earlier.back().id ? std::nullopt : std::optional(last.id);
+  }
+  Result<RunTests> tried = ReadUnpassedTests(service, last);
+  const bool was_let_through = last.status == RunStatus::kFailed && tried && !tried->tests.empty() &&
                                MarkNewFailures(service, {&*tried, 1}) && HasNothingNew(tried->tests);
-  return was_let_through ? last->id : last->baseline;
+  return was_let_through ? last.id : last.baseline;
 }
 
 }  // namespace tine

@@ -15,6 +15,7 @@ const FAILING_COLUMNS = [
   ['Since', (streak) => runWithLabels(streak.since)],
   ['Runs', (streak) => count(streak.runs), 'number'],
   ['But not in', (streak) => runWithLabels(streak.not_in)],
+  ['This error since', (streak) => runWithLabels(streak.error_since)],
   ['Error', (streak) => h('code', titled(streak.error)), 'wide'],
 ];
 
@@ -44,6 +45,7 @@ export function historyInBrief(run, task, signal) {
       h('b', `Failing since ${is_whole || streak.not_in ? '' : 'at least '}`),
       runWithLabels(streak.since),
       streak.not_in && [', but not in ', ...runWithLabels(streak.not_in)],
+      streak.error_since.run !== streak.since.run && ['; with this error since ', ...runWithLabels(streak.error_since)],
     ),
     h('div.row', h('a.mono', {href: `#history/${run}/${task}`}, test), runs.slice(-NIGHTS_IN_BRIEF).map(night)),
   );
