@@ -3,6 +3,8 @@
 A trial as a verification lead had one test that really failed, so its night was always red and the exit code was useless. Fourteen benches ended with `$stop`. Nothing here was timed, and the options
 that were not chosen were not built.
 
+[findings.md](findings.md) has since replaced the second search, and moved the waivers from each setup to the list.
+
 ## Where a waiver is judged
 
 | Option | |

@@ -76,6 +76,13 @@ def test_so_are_two_that_are_each_run_from_their_own_folder(baseline, run_bench)
     assert [run_bench(bench, [OLD], *GATE, *baseline, cwd=bench) for bench in ("alu", "cache")] == [1, 0]
 
 
+@pytest.mark.xfail(strict=True, reason="W3106: outside a checkout, only a gate tells them apart")
+def test_each_of_those_has_a_history_of_its_own(tine, run_bench):
+    for bench in "alu", "cache":
+        run_bench(bench, [], cwd=bench)
+    assert len(json.loads(tine.check("history", "--json", "Vtb"))) == 2
+
+
 @pytest.mark.parametrize("first_seeds", [3, [11, 12]])
 def test_two_sections_of_one_name_are_two_tests(first_seeds, tine, compile_program, tmp_path):
     def run(second, *flags):

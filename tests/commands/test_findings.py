@@ -176,6 +176,19 @@ def test_the_gate_looks_behind_the_last_line_of_make(tine, tmp_path):
     assert gate_codes(tine, tmp_path, checker(*old), [checker("errors: 0", "going on", *old), *changes]) == [0, 0, 1, 1, 1]
 
 
+@pytest.mark.parametrize("last", ["done", "1 of 4 tests FAILED"])
+def test_an_exit_that_names_no_cause_is_compared_by_all_its_text(last, tine, tmp_path):
+    checker = f"echo '{{}}'; echo '{last}'; exit 1".format
+    changes = [checker("parity: 7 is sent as 6"), checker("framing: no stop bit")]
+    assert gate_codes(tine, tmp_path, checker("parity: 1 is sent as 0"), changes) == [0, 0, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="W3570: a line in plain words is no finding")
+def test_the_gate_sees_a_new_failure_in_plain_words_beside_an_old_one_that_is_named(tine, tmp_path):
+    old = "echo 'FAILED parity: odd is sent as even'; exit 1"
+    assert gate_codes(tine, tmp_path, old, [f"echo 'framing: no stop bit'; {old}"]) == [0, 1]
+
+
 @pytest.mark.parametrize("version", [1, 2])
 def test_a_cocotb_failure_is_known_by_its_exception(version, tine, tmp_path):
     def cocotb(line, words):

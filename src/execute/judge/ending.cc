@@ -65,6 +65,19 @@ bool SpeaksOfTrouble(std::string_view line) {
   return RE2::PartialMatch(rest, *kWord) && !IsClosingLine(line);
 }
 
+bool NamesCause(std::string_view line) {
+  static const LazyRE2 kSummary = {
+      .pattern_ =
+          R"((?i)(?:[\W\d_]|fail(?:ures?|ed|s)?|errors?|fatal|mismatch(?:es)?|wrong|bad|pass(?:ed)?|not|ok|of|out|with)"
+          R"(|and|in|test(?:bench)?|case|check|result|total|run|summary|status|sim(?:ulation)?|some|found|s)*)",
+      .options_ = RE2::Latin1};
+  static const LazyRE2 kComplaint = {
+      .pattern_ =
+          R"((?i)\b(?:cannot|can't|could not|unable|missing|no such|no rule|not found|invalid|expected|timed out)\b)",
+      .options_ = RE2::Latin1};
+  return (SpeaksOfTrouble(line) || RE2::PartialMatch(line, *kComplaint)) && !RE2::FullMatch(line, *kSummary);
+}
+
 Result<LastWords> LastWords::Of(const std::string& log, JudgedFiles& files) {
   constexpr std::uint64_t kMostBytesRead = 16 << 10;
   constexpr std::size_t kMostBytesShown = 300;

@@ -32,5 +32,7 @@ struct LastWords {
 bool IsClosingLine(std::string_view line);
 // Whether a line has a word such as "failed" or "mismatch", other than to count none.
 bool SpeaksOfTrouble(std::string_view line);
+// Whether it also says what has gone wrong, as "TEST FAILED" and "3 of 8 cases failed" do not.
+bool NamesCause(std::string_view line);
 
 }  // namespace tine

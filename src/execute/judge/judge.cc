@@ -10,6 +10,7 @@
 #include "execute/judge/evidence.h"
 #include "execute/judge/file_checks.h"
 #include "execute/judge/simulator_error.h"
+#include "execute/judge/sketch.h"
 
 namespace tine {
 namespace {
@@ -61,6 +62,7 @@ class PartJudge {
       return finding.kind == kExit || (!has_error_lines && (finding.kind == kCount || lacks_pass_));
     };
     if (std::ranges::any_of(list_.findings(), names_no_cause)) TRY(FindWordsOfTrouble());
+    TRY(DigestTextIfNoCause());
     return Conclude(std::move(list_).Finish());
   }
 
@@ -176,6 +178,30 @@ class PartJudge {
       from = lines_.ShownIn(log).last_error;
       TRY(Feed(log, files_, search));
     }
+    return {};
+  }
+
+  // If nothing names the cause of an exit, only all of its text can show that another run failed in the same way.
+  Result<> DigestTextIfNoCause() {
+    constexpr std::size_t kMostSketches = 20'000;
+    const Findings& found = list_.findings();
+    const auto exit = std::ranges::find(found, kExit, &Finding::kind);
+    const auto names_cause = [](const Finding& one) {
+      return one.kind == kWords ? NamesCause(one.text) : one.kind != kExit;
+    };
+    if (exit == found.end() || NamesCause(last_words_) || std::ranges::any_of(found, names_cause)) return {};
+    if (exit->waiver) return {};
+    std::set<std::string> sketches;
+    std::set<std::string> signatures;
+    LineSearch search(std::nullopt, std::nullopt, rules_version_);
+    search.TellEachLine([&](const LineSearch::Seen& line) {
+      const std::string_view text = line.text.substr(0, Finding::kMostTextBytes);
+      if (sketches.size() == kMostSketches || !sketches.insert(SketchOf(text)).second || IsClosingLine(text)) return;
+      signatures.insert(SignatureOf(std::string(text)));
+    });
+    for (const char* log : {kStdoutLog, kStderrLog}) TRY(Feed(log, files_, search));
+    if (signatures.size() > 1)
+      list_.Add({.kind = kMore, .text = "it named no cause, in text with the digest " + DigestOf(signatures)});
     return {};
   }
 

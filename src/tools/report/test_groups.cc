@@ -155,7 +155,7 @@ class Comparison {
       if (finding.waiver) continue;
       std::string signature = signatures_.Of(SentenceOf(finding));
       if (known.contains(signature)) continue;
-      if (&finding != &findings.front()) test.new_error = SentenceOf(finding);
+      if (&finding != &findings.front() && finding.kind != Finding::Kind::kMore) test.new_error = SentenceOf(finding);
       return signature;
     }
     return std::nullopt;

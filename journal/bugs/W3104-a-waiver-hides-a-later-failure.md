@@ -1,0 +1,17 @@
+# W3104: a waiver or an excuse hid a later error, crash, hang or wrong result
+
+**Status:** fixed
+
+**Found by:** independent testers of the morning's reports, and of what the manual admits (X13).
+
+**Showed:** a test that crashed, hung or wrote a wrong result after a waived line was `waived`. So was one with a second error, if its waiver had been copied from a reason, or the second was a quiet `$stop`.
+An excused `$display` hid a quiet `$stop`. A waiver that only a second error needed was called unneeded. pyuvm's negative tests failed for their summary, even with `excuse`.
+
+**Cause:** a waiver was matched against one sentence, and a second search looked only at lines, in another form than the sentence had.
+
+**Fix:** [one judge](../findings.md) gives each test a list of findings, and a test is waived only if each is. Only lines that Verilator itself prints explain its count. A bench with only waived errors goes on to its `after`.
+Excused messages of pyuvm's explain its summary. A program that was built by 0.7.0 keeps the earlier judge, so that its saved runs replay; it must be built again.
+
+**Test:** `tests/commands/test_findings.py`, and above all `test_verdicts_and_the_gate_agree_with_a_plain_model`.
+
+**Cost:** a waiver of an error that also causes a crash, a timeout, an unmet `pass` or `expect`, or an exit after other words, must name that too. COST
