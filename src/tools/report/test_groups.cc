@@ -263,7 +263,7 @@ std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
   Signatures signatures;
   for (const RunTests& run : runs) AddFirstErrors(run.tests, signatures);
   std::map<std::tuple<TestVerdict, std::string, JobKey>, std::vector<TestGroup::Member>> alike;
-  for (const auto& [run, tests, time_left] : runs) {
+  for (const auto& [run, tests, time_left, is_late_gate] : runs) {
     for (const TestCase& test : tests) {
       if (!test.failure || test.task.is_root()) continue;
       alike[{test.verdict(), signatures.Of(FirstErrorOf(test)), OwnerOfGroup(test.verdict(), run)}].push_back(
