@@ -28,7 +28,7 @@ OF_ENDS = {
     "exit": (["exit=3"], ["^exit with status 3"]),
     "crash": (["crash"], ["^segmentation fault"]),
     "abort": (["unmatched"], ["^abort was called"]),
-    "limit": (["hang"], ["max_ticks"]),
+    "limit": (["hang"], ["^out of ticks"]),
     "wrong": ([], ["result differs"]),
 }
 WAIVERS = {cause: patterns for causes in (OF_BENCH, OF_STEPS, OF_ENDS) for cause, (_, patterns) in causes.items()}
@@ -68,7 +68,7 @@ def is_new(found, waived, found_in_baseline):
 def draw_plan(draw):
     has_steps = draw.random() < 0.4
     steps = {cause for cause in OF_STEPS if has_steps and draw.random() < (0.1 if cause == "before" else 0.4)}
-    ending = draw.choice(["", "", "", "", "exit", "crash", "abort", "limit"])
+    ending = draw.choice(["", "", "", "", "exit", "crash", "abort", "" if has_steps else "limit"])
     return Plan(draw.choices([*OF_BENCH], k=draw.randrange(5)), steps, ending, draw.random() < 0.25, has_steps)
 
 
@@ -84,13 +84,14 @@ def keys_of(plan, draw, checkout):
         arguments += [draw.choice(["say={}", "warn={}", "append=sim.log,{}\n"]).format(line(OF_BENCH, cause))]
         arguments += draw.choice([[], ["say=going on"], ["say=%Error: injected on purpose"]])
     keys = {"args": [*arguments, "warn=done", *(OF_ENDS[plan.ending][0] if plan.ending else [])]}
+    keys |= {"max_ticks": 3000} if plan.ending == "limit" else {}
     return keys | ({"before": echo(plan.steps & {"before"}), "after": echo(plan.steps - {"before"})} if plan.has_steps else {})
 
 
 class Night:
     def __init__(self, plans, draw, folder):
-        causes = draw.sample([*WAIVERS], k=draw.randrange(4, 12))
-        globs = {cause: draw.choice(["*", "*", "[ab]*", "c*"]) for cause in causes}
+        causes = draw.sample([*WAIVERS], k=draw.randrange(6, 13))
+        globs = {cause: draw.choice(["*", "*", "*", "[ab]*", "c*"]) for cause in causes}
         waivers = [{"test": globs[cause], "error": draw.choice(WAIVERS[cause]), "reason": cause} for cause in causes]
         self.waived = {name: {cause for cause in causes if fnmatch.fnmatch(name, globs[cause])} for name in plans}
         self.found = {name: findings_of(plan, self.waived[name]) for name, plan in plans.items()}
@@ -99,7 +100,7 @@ class Night:
         (folder / "golden").write_text("right")
         tests = {name: keys_of(plan, draw, folder) for name, plan in plans.items()}
         self.list = write_list(folder, tests, waivers, fail="MISMATCH", excuse="on purpose", logs=["sim.log"], expect={"result": "golden"},
-                               max_ticks=3000, image=str(shell_image()))
+                               image=str(shell_image()))
 
 
 @pytest.mark.parametrize("seed", range(6))
