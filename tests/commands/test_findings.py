@@ -26,9 +26,9 @@ OF_STEPS = {
 # The bench's arguments for each.
 OF_ENDS = {
     "exit": (["exit=3"], ["^exit with status 3"]),
-    "crash": (["crash"], ["^segmentation fault"]),
+    "crash": (["crash"], ["^bad access"]),
     "abort": (["unmatched"], ["^abort was called"]),
-    "limit": (["hang"], ["^out of ticks"]),
+    "limit": (["hang"], ["^passed max_ticks"]),
     "wrong": ([], ["result differs"]),
 }
 WAIVERS = {cause: patterns for causes in (OF_BENCH, OF_STEPS, OF_ENDS) for cause, (_, patterns) in causes.items()}
