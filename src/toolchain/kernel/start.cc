@@ -1,6 +1,5 @@
 // From the starter's jump to the command's first instruction.
 
-#include <bit>
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
@@ -26,16 +25,18 @@ using abi::command::kKernelAddress;
 
 [[gnu::section(".header"), gnu::used]] constexpr abi::command::KernelHeader kHeader;
 
-constexpr Nanoseconds kEarliestStart = 1'600'000'000 * kSecond;
 constexpr Nanoseconds kTimeSinceBoot = 1000 * kSecond;
 // What `before` left may hold times of its own clock, as Python's cache does, and `after` must not meet those again.
 constexpr Nanoseconds kTimeUntilAfter = 12 * 3600 * kSecond;
 
 void StartClock() {
-  Nanoseconds offset = Mix(Mix(0, launch().seed), 0) % (3600 * kSecond);
-  if ((launch().options & abi::command::kIsAfterBench) != 0) offset += kTimeUntilAfter;
-  test_clock.now = std::max(NewestTimeInImages(), kEarliestStart) + 2 * kSecond + offset;
-  test_clock.boot = test_clock.now - kTimeSinceBoot - offset;
+  // Many tests seed themselves from the second. So seeds seldom share one, and it has only just begun.
+  const std::uint64_t chance = Mix(Mix(0, launch().seed), 0);
+  const Nanoseconds fraction = (chance >> 32) % (kSecond / 20);
+  const Nanoseconds seconds = chance % (1 << 26) * kSecond;  // About two years.
+  test_clock.now = kEarliestStart + seconds + fraction;
+  test_clock.boot = test_clock.now - kTimeSinceBoot - (seconds + fraction) % (3600 * kSecond);
+  if ((launch().options & abi::command::kIsAfterBench) != 0) test_clock.now += kTimeUntilAfter;
 }
 
 Inherited FirstInheritance() {
@@ -98,7 +99,7 @@ void Boot() {
 
   FillCallTable();
   StartClock();
-  entropy.Seed(std::bit_cast<std::array<std::uint64_t, 4>>(launch().entropy));
+  entropy.Seed({launch().seed, launch().options & abi::command::kIsAfterBench, 1});
   SeedScheduler(launch().seed);
   Process& process = AddProcess(FirstInheritance(), Thread());
   this_thread = process.threads[0];

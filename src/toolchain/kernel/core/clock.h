@@ -11,12 +11,19 @@ using Nanoseconds = std::uint64_t;
 inline constexpr Nanoseconds kSecond = 1'000'000'000;
 inline constexpr Nanoseconds kNever = ~Nanoseconds{0};
 
+// The starts of 2033 and 2034. The clock starts after real files' times, since caches such as Python's hold those exactly.
+inline constexpr Nanoseconds kLatestDateOfImage = 1'988'150'400 * kSecond;
+inline constexpr Nanoseconds kEarliestStart = 2'019'686'400 * kSecond;
+
 struct Clock {
-  Nanoseconds now = 0;   // Since 1970.
-  Nanoseconds boot = 0;  // The zero of the monotonic clocks.
+  Nanoseconds now = 0;    // Deadlines go by it.
+  Nanoseconds boot = 0;   // The zero of the monotonic clocks.
+  Nanoseconds steps = 0;  // How far the calendar is ahead of `now`. See CacheSigns.
 };
 inline constinit Clock test_clock;
 inline Nanoseconds Now() { return test_clock.now; }
+// The calendar: the time since 1970.
+inline Nanoseconds Today() { return test_clock.now + test_clock.steps; }
 
 // What is past the year 2262 never comes.
 constexpr Nanoseconds Later(Nanoseconds time, Nanoseconds by) {

@@ -9,6 +9,8 @@
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/cpu/x87.h"
 #include "toolchain/kernel/memory/user.h"
+#include "toolchain/kernel/process/process.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -17,6 +19,12 @@ using Kind = DecodedInstruction::Kind;
 using Access = std::expected<void, Address>;
 
 constexpr Nanoseconds kTimePerReading = 32;
+
+// ld.so times the start of every program, and tells nobody.
+bool IsInInterpreter(Address pc) {
+  const Region* const region = ThisSpace().Find(pc);
+  return region != nullptr && region->file && region->file == ThisProcess().interpreter;
+}
 constexpr std::size_t kFxsaveBytes = offsetof(VectorState, unused);
 
 Access Read(Address from, void* to, std::size_t size) {
@@ -48,6 +56,7 @@ class Emulator {
         registers_[kRcx] = 0;
         [[fallthrough]];
       case Kind::kRdtsc:
+        if (!IsInInterpreter(registers_.rip)) NoteReadingOfClock();
         return SetPair((test_clock.now += kTimePerReading) - test_clock.boot);
       case Kind::kRandom:
         return Draw();

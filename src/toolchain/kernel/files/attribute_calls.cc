@@ -6,7 +6,6 @@
 #include "toolchain/kernel/files/disk_files.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/calls.h"
-#include "toolchain/kernel/process/scheduler.h"
 
 namespace tine::kernel {
 namespace {
@@ -18,8 +17,18 @@ Result<InodePointer> InodeAt(int folder, Address path, int flags, int other_flag
   return FindInode(folder, TRY(ReadString(path)), flags);
 }
 
+// Every reader of a file asks by its descriptor. One that keeps what it made of the file asks by its name.
+Result<struct stat> StatusAt(int folder, Address path, int flags, int other_flags) {
+  const InodePointer inode = TRY(InodeAt(folder, path, flags, other_flags));
+  const struct stat status = inode->Status();
+  if (S_ISREG(inode->mode) && !TRY(ReadString(path)).empty()) {
+    inode->cache_signs.was_asked_its_time = ThisProcess().has_asked_time_of_file = true;
+  }
+  return status;
+}
+
 CallResult Fstatat(int folder, Address path, User<struct stat> to, int flags) {
-  return to.Store(TRY(InodeAt(folder, path, flags, AT_NO_AUTOMOUNT))->Status());
+  return to.Store(TRY(StatusAt(folder, path, flags, AT_NO_AUTOMOUNT)));
 }
 CallResult Lstat(Address path, User<struct stat> to) { return Fstatat(AT_FDCWD, path, to, AT_SYMLINK_NOFOLLOW); }
 CallResult Fstat(int descriptor, User<struct stat> to) {
@@ -27,7 +36,7 @@ CallResult Fstat(int descriptor, User<struct stat> to) {
 }
 
 CallResult Statx(int folder, Address path, int flags, unsigned /*wanted*/, User<struct statx> to) {
-  const struct stat status = TRY(InodeAt(folder, path, flags, AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE))->Status();
+  const struct stat status = TRY(StatusAt(folder, path, flags, AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE));
   const auto stamp = [](const timespec& time) {
     return statx_timestamp{time.tv_sec, static_cast<std::uint32_t>(time.tv_nsec)};
   };
@@ -83,7 +92,7 @@ CallResult Faccessat(int folder, Address path, int access) { return Faccessat2(f
 CallResult ChangeMode(Inode& inode, std::uint32_t mode) {
   if (inode.behaviour && !S_ISCHR(inode.mode)) return Error(EPERM);
   inode.mode = (inode.mode & S_IFMT) | (mode & 07777);
-  inode.changed = Now();
+  inode.changed = Today();
   return 0;
 }
 CallResult Fchmodat(int folder, Address path, std::uint32_t mode) {
@@ -93,7 +102,7 @@ CallResult Fchmod(int descriptor, std::uint32_t mode) { return ChangeMode(*TRY(F
 
 CallResult ChangeOwner(Inode& inode, int user, int group) {
   if ((user != -1 && user != kUserId) || (group != -1 && group != kUserId)) return Error(EPERM);
-  inode.changed = Now();
+  inode.changed = Today();
   return 0;
 }
 CallResult Fchownat(int folder, Address path, int user, int group, int flags) {
@@ -112,17 +121,21 @@ constexpr TwoTimes kBothNow = {timespec{0, UTIME_NOW}, timespec{0, UTIME_NOW}};
 // A time that the file system cannot hold becomes the nearest that it can, as on Linux.
 Result<Nanoseconds> NewTime(timespec wanted, Nanoseconds old) {
   if (wanted.tv_nsec == UTIME_OMIT) return old;
-  if (wanted.tv_nsec == UTIME_NOW) return DateChangeOfFile();
+  if (wanted.tv_nsec == UTIME_NOW) return Today();
   wanted.tv_sec = std::max(wanted.tv_sec, 0L);
   return std::min(TRY(ToNanoseconds(wanted)), kNever / 2);
 }
 
 CallResult ChangeTimes(int folder, Address path, const TwoTimes& times, int flags) {
+  if (times[0].tv_nsec == UTIME_OMIT && times[1].tv_nsec == UTIME_OMIT) return 0;
   const InodePointer inode = path == 0 ? TRY(FileOf(folder))->inode() : TRY(InodeAt(folder, path, flags));
+  inode->LookForMappedWrites();
+  if (times[1].tv_nsec == UTIME_NOW) DateChangeOf(*inode);
   const Nanoseconds accessed = TRY(NewTime(times[0], inode->accessed));
   inode->modified = TRY(NewTime(times[1], inode->modified));
   inode->accessed = accessed;
-  inode->changed = Now();
+  inode->cache_signs.was_given_its_time |= times[1].tv_nsec != UTIME_NOW && times[1].tv_nsec != UTIME_OMIT;
+  inode->changed = Today();
   return 0;
 }
 

@@ -33,6 +33,7 @@ Result<FilePointer> OpenExisting(const InodePointer& inode, int flags) {
   if (!S_ISREG(inode->mode)) return Error(ENXIO);
   if (writes && IsRunning(inode)) return Error(ETXTBSY);
   if ((flags & O_TRUNC) != 0) TRY(Truncate(*inode, 0));
+  inode->cache_signs.was_read |= !writes;
   return std::make_shared<RegularFile>(inode, kept);
 }
 

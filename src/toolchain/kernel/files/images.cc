@@ -32,6 +32,19 @@ Nanoseconds NewestTimeInImages() {
   return newest;
 }
 
+std::vector<Nanoseconds> TimesInImagesAfter(Nanoseconds time) {
+  std::vector<Nanoseconds> times;
+  for (int image = 0; image < static_cast<int>(launch().image_count); ++image) {
+    if (HeaderOf(image).newest_time_ns <= time) continue;
+    for (std::uint64_t number = 0; number < HeaderOf(image).entry_count; ++number) {
+      if (EntryOf(image, number).time_ns > time) times.push_back(EntryOf(image, number).time_ns);
+    }
+  }
+  std::ranges::sort(times);
+  times.erase(std::ranges::unique(times).begin(), times.end());
+  return times;
+}
+
 const abi::ImageEntry& EntryOf(int image, std::uint64_t number) {
   return reinterpret_cast<const abi::ImageEntry*>(IndexOf(image) + sizeof(abi::ImageHeader))[number];
 }

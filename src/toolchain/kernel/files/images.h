@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 #include "abi/image.h"
 #include "toolchain/kernel/core/clock.h"
 
@@ -9,6 +10,8 @@ namespace tine::kernel {
 
 void MapImages();
 Nanoseconds NewestTimeInImages();
+// In order, and each once.
+std::vector<Nanoseconds> TimesInImagesAfter(Nanoseconds time);
 
 const abi::ImageEntry& EntryOf(int image, std::uint64_t number);
 std::string_view TextOf(int image, std::uint64_t offset, std::uint64_t size);

@@ -4,7 +4,6 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/files/images.h"
-#include "toolchain/kernel/process/scheduler.h"
 
 namespace tine::kernel {
 namespace {
@@ -17,7 +16,7 @@ InodePointer Inode::Make(std::uint32_t mode) {
   auto inode = std::make_shared<Inode>();
   inode->number = ++last_number;
   inode->mode = mode;
-  inode->accessed = inode->modified = inode->changed = Now();
+  inode->accessed = inode->modified = inode->changed = Today();
   return inode;
 }
 
@@ -27,7 +26,11 @@ InodePointer Inode::Make(std::uint32_t mode, Behaviour behaviour) {
   return inode;
 }
 
-void Inode::NoteModified() { modified = changed = DateChangeOfFile(); }
+void Inode::NoteModified() { modified = changed = DateChangeOf(*this); }
+
+void Inode::LookForMappedWrites() const {
+  if (const auto writes = mapped_writes.lock()) writes->Look();
+}
 
 std::string Inode::Path() const {
   std::string path;
@@ -36,6 +39,7 @@ std::string Inode::Path() const {
 }
 
 struct stat Inode::Status() {
+  LookForMappedWrites();
   struct stat status{};
   status.st_dev = 1;
   status.st_ino = number;
@@ -74,7 +78,7 @@ const std::map<std::string, InodePointer>& Inode::entries() {
       }
       // The test may read and write anywhere, whoever owned the files that were packed.
       inode->mode = entry.mode | (S_ISDIR(entry.mode) ? S_IRWXU : S_IRUSR | S_IWUSR);
-      inode->accessed = inode->modified = inode->changed = entry.time_ns;
+      inode->accessed = inode->modified = inode->changed = DateOfImageTime(entry.time_ns);
       if (S_ISDIR(entry.mode)) inode->AddImageFolder(image, i);
       if (S_ISLNK(entry.mode)) inode->target = TextOf(image, entry.start, entry.size);
       if (S_ISREG(entry.mode)) inode->contents.SetFromImage(image, entry.start, entry.size);
@@ -115,14 +119,16 @@ void Inode::Add(const std::string& entry, const InodePointer& inode) {
   }
   ++inode->links;
   inode->is_new = true;
-  inode->changed = Now();
+  NoteNameTaken(*this, entry, *inode);
+  inode->changed = Today();
   NoteModified();
 }
 
 void Inode::Remove(const std::string& entry) {
   const auto removed = entries_.extract(entry);
   --removed.mapped()->links;
-  removed.mapped()->changed = Now();
+  NoteNameGone(*this, entry, *removed.mapped());
+  removed.mapped()->changed = Today();
   NoteModified();
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 #include "toolchain/kernel/core/clock.h"
 #include "toolchain/kernel/files/contents.h"
+#include "toolchain/kernel/files/dates.h"
 
 namespace tine::kernel {
 
@@ -45,6 +46,7 @@ class Inode : public std::enable_shared_from_this<Inode> {
   std::string Target() const { return behaviour && behaviour->text ? behaviour->text() : target; }
   struct stat Status();
   void NoteModified();
+  void LookForMappedWrites() const;
 
   // These are for a folder.
   InodePointer Find(const std::string& entry);  // Null if there is none.
@@ -65,6 +67,8 @@ class Inode : public std::enable_shared_from_this<Inode> {
   bool is_new = false;      // The test made it, or gave it a name.
   std::uint64_t device = 0;
   Nanoseconds accessed = 0, modified = 0, changed = 0;
+  CacheSigns cache_signs;
+  std::weak_ptr<MappedWrites> mapped_writes;
   // Where it was made, or last renamed to.
   InodePointer parent;
   std::string name;

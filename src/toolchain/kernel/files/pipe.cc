@@ -76,6 +76,7 @@ class PipeEnd : public File {
     while (from.size() > 0 && !pipe_->is_full()) pipe_->pages.push_back({from.Take(std::min(from.size(), kPageBytes))});
     if (from.size() == size) return Error(EAGAIN);
     ++pipe_->wakeups.input;
+    if (inode()->parent) inode()->NoteModified();
     return size - from.size();
   }
 

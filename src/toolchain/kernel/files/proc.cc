@@ -7,6 +7,7 @@
 #include "toolchain/kernel/files/devices.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/machine.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -37,6 +38,7 @@ std::string MemoryInfo() {
 }
 
 std::string Uptime() {
+  NoteReadingOfClock();
   const Nanoseconds time = Now() - test_clock.boot;
   return Text(time / kSecond, ".", InBase(time % kSecond / (kSecond / 100), 10, 2), " 0.00\n");
 }
@@ -44,7 +46,7 @@ std::string Uptime() {
 std::string Statistics() {
   std::string text = "cpu  0 0 0 0 0 0 0 0 0 0\n";
   for (std::uint64_t cpu = 0; cpu < launch().cpus; ++cpu) text += Text("cpu", cpu, " 0 0 0 0 0 0 0 0 0 0\n");
-  return text + Text("intr 0\nctxt 0\nbtime ", test_clock.boot / kSecond, "\n");
+  return text + Text("intr 0\nctxt 0\nbtime ", (test_clock.boot + test_clock.steps) / kSecond, "\n");
 }
 
 std::string Uuid() {

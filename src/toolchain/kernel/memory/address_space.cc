@@ -127,6 +127,10 @@ void AddressSpace::Move(Address from, std::uint64_t size, Address to) {
   Insert(to, std::move(region));
 }
 
+void AddressSpace::DropWriters() {
+  for (auto& [begin, region] : regions_) region.writer = nullptr;
+}
+
 void AddressSpace::Clear() {
   opened_code_ = {};
   Unmap(0, kUserEnd);

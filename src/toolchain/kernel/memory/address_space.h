@@ -58,7 +58,8 @@ class AddressSpace {
   void Discard(Address begin, Address end);
   // From within one region, to where nothing is mapped.
   void Move(Address from, std::uint64_t size, Address to);
-  // For exec.
+  // For exec, which does the first at once, and the second when it loads the next program.
+  void DropWriters();
   void Clear();
 
   // For a checkpoint. `use` is called while the host lets all own pages be read.

@@ -55,6 +55,7 @@ Result<> SetFile(Region& region, const File* file, std::uint64_t size, std::uint
     Contents& contents = region.file->contents;
     // Either lasts as long as some part of the mapping does.
     region.writer = region.may_write ? contents.NoteSharedWriter() : contents.NoteSharedReader();
+    if (region.may_write && region.file->links > 0) region.writer = MappedWrites::Of(region.file);
   }
   return {};
 }
@@ -169,6 +170,14 @@ CallResult CheckMapped(Address begin, std::uint64_t size) {
   TRY(EndOfMappedRange(begin, size));
   return 0;
 }
+CallResult Msync(Address begin, std::uint64_t size) {
+  const Address end = TRY(EndOfMappedRange(begin, size));
+  for (Address at = begin; at < end; at = ThisSpace().Find(at)->end) {
+    const InodePointer& file = ThisSpace().Find(at)->file;
+    if (const auto writes = file ? file->mapped_writes.lock() : nullptr) writes->Sync();
+  }
+  return 0;
+}
 CallResult Mlock(Address address, std::uint64_t size) {
   return CheckMapped(PageStart(address), size + address % kPageBytes);
 }
@@ -188,7 +197,7 @@ void AddMemoryCalls(CallTable& table) {
   table.Add<Mremap>(SYS_mremap);
   table.Add<Brk>(SYS_brk);
   table.Add<Madvise>(SYS_madvise);
-  table.Add<CheckMapped>(SYS_msync);
+  table.Add<Msync>(SYS_msync);
   table.Add<Mlock>(SYS_mlock);
   table.Add<Mlock>(SYS_mlock2);
   table.Add<Mlock>(SYS_munlock);

@@ -4,6 +4,7 @@
 #include <sys/times.h>
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -25,7 +26,21 @@ Result<const Nanoseconds*> CounterOf(int clock) {
   return &test_clock.now;
 }
 
-CallResult ClockGettime(int clock, User<timespec> time) { return time.Store(ToTimespec(TRY(ReadClock(clock)))); }
+bool IsCalendar(int clock) {
+  return clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_REALTIME_ALARM ||
+         clock == CLOCK_TAI;
+}
+
+Nanoseconds TellCalendar() {
+  NoteReadingOfClock();
+  return ThisProcess().last_read_calendar = Today();
+}
+
+CallResult ClockGettime(int clock, User<timespec> time) {
+  if (IsCalendar(clock)) return time.Store(ToTimespec(TellCalendar()));
+  NoteReadingOfClock();
+  return time.Store(ToTimespec(TRY(ReadClock(clock))));
+}
 
 CallResult ClockGetres(int clock, User<timespec> resolution) {
   TRY(CounterOf(clock));
@@ -34,15 +49,17 @@ CallResult ClockGetres(int clock, User<timespec> resolution) {
 
 CallResult Gettimeofday(User<timeval> time, User<std::uint64_t> zone) {
   TRY(zone.StoreUnlessNull(0));
-  return time.StoreUnlessNull(ToTimeval(Now()));
+  return time.StoreUnlessNull(ToTimeval(TellCalendar()));
 }
 
 CallResult Time(User<std::uint64_t> time) {
-  TRY(time.StoreUnlessNull(Now() / kSecond));
-  return Now() / kSecond;
+  const std::uint64_t seconds = TellCalendar() / kSecond;
+  TRY(time.StoreUnlessNull(seconds));
+  return seconds;
 }
 
 CallResult Times(User<tms> times) {
+  NoteReadingOfClock();
   TRY(times.StoreUnlessNull(
       {.tms_utime = static_cast<clock_t>(ThisProcess().run_time / kTimePerClockTick),
        .tms_cutime = static_cast<clock_t>(ThisProcess().childrens_run_time / kTimePerClockTick)}));
@@ -147,9 +164,9 @@ CallResult TimerDelete(int id) { return ThisProcess().posix_timers.erase(id) != 
 }  // namespace
 
 Result<Nanoseconds> ReadClock(int clock) {
-  const bool is_from_boot = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW ||
-                            clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_BOOTTIME || clock == CLOCK_BOOTTIME_ALARM;
-  return *TRY(CounterOf(clock)) - (is_from_boot ? test_clock.boot : 0);
+  if (IsCalendar(clock)) return Today();
+  const Nanoseconds* const counter = TRY(CounterOf(clock));
+  return *counter - (counter == &test_clock.now ? test_clock.boot : 0);
 }
 
 Result<Nanoseconds> TimeUntil(int clock, Nanoseconds time) {

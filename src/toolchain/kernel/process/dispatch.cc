@@ -8,6 +8,7 @@
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -42,6 +43,18 @@ CallResult Handle(std::uint64_t number, const CallTable::Arguments& arguments) {
     Warn(Text(ThisProcess().name, " asked to watch files, and was told that this kernel has no inotify"));
   }
   return Error(ENOSYS);
+}
+
+// A loop that only computes may still make these.
+bool IsOfMemory(std::uint64_t number) {
+  constexpr std::uint64_t kOfMemory[] = {SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_brk};
+  return std::ranges::count(kOfMemory, number) > 0;
+}
+
+bool MovesBytes(std::uint64_t number) {
+  constexpr std::uint64_t kMovers[] = {SYS_read,  SYS_write,  SYS_pread64,  SYS_pwrite64,
+                                       SYS_readv, SYS_writev, SYS_sendfile, SYS_getrandom};
+  return std::ranges::count(kMovers, number) > 0;
 }
 
 // For a call that would wait, with a handler to run.
@@ -82,7 +95,9 @@ void MakeCall() {
                                           registers[kR10], registers[kR8],  registers[kR9]};
   SpendOnCall();
   tally.CountCall();
+  if (!IsOfMemory(number)) NoteOtherCall();
   CallResult result = Handle(number, arguments);
+  if (result && MovesBytes(number)) SpendOnBytes(*result);
   if (result == Error(kMustWait)) {
     const int signal = thread.call.on_signal == OnSignal::kGoesOn ? 0 : NextHandledSignal(thread);
     thread.call.is_repeated = true;

@@ -66,7 +66,8 @@ void LeaveOldProgram(Process& process, Thread& thread) {
   process.exit_signal = SIGCHLD;
   process.has_run_program = true;
   process.holds_parent = false;
-  if (process.space.use_count() == 1) return;
+  // Within the call, since a timeout is replayed by its count of calls, and a mapping decides whether a file is delivered.
+  if (process.space.use_count() == 1) return process.space->DropWriters();
   process.space = std::make_shared<AddressSpace>();
   ForkHostProcess(*process.space);
 }
@@ -110,6 +111,7 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   Process& process = ThisProcess();
   LeaveOldProgram(process, ThisThread());
   process.program = next->program.file;
+  process.interpreter = next->interpreter ? next->interpreter->file : nullptr;
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);
   process.next_program = std::move(next);
   return {};

@@ -83,8 +83,11 @@ void OnInstruction(Registers& registers, bool counts_ticks) {
 }
 
 void RunThread(Thread& thread) {
-  const bool counts_ticks = launch().max_ticks != abi::command::kNoLimit || HasMadeLastCall() || !IsAlone();
-  const std::uint64_t allowed = std::min(TicksLeftInSlice(), launch().max_ticks - tally.ticks);
+  const bool must_count = launch().max_ticks != abi::command::kNoLimit || HasMadeLastCall() || !IsAlone();
+  const std::uint64_t allowed =
+      std::min(TicksLeftInSlice(), must_count ? launch().max_ticks - tally.ticks : TicksToCount());
+  const bool counts_ticks = allowed > 0;
+  if (!counts_ticks) SpendOnUncountedWork();
   std::uint64_t left = allowed;
   const Stop stop = RunCommand(thread.registers, counts_ticks ? &left : nullptr);
   SpendTicks(allowed - left);

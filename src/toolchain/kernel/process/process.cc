@@ -122,7 +122,9 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   Process& process = ThisProcess();
   if (IsDebugged()) StopAtEndOfProcess(wait_status);
   if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
-  NoteEndOfProcess();
+  if (process.parent != nullptr && !process.has_asked_time_of_file) {
+    process.parent->last_read_calendar = std::max(process.parent->last_read_calendar, process.last_read_calendar);
+  }
   if (process.id == kFirstProcessId) BeginEndOfTest(wait_status, cause);
   if (CountLiveProcesses() == 1) EndTestIfFirstProcessHas();
   EndOtherThreads();
@@ -132,7 +134,7 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   if (const auto terminal = process.terminal.lock(); terminal && process.session == process.id) LoseSession(*terminal);
   process.space = nullptr;
   process.next_program = nullptr;
-  process.program = nullptr;
+  process.program = process.interpreter = nullptr;
   process.holds_parent = false;
   process.interval_timers = {};
   process.run_time_limit = nullptr;

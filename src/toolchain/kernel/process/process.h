@@ -74,6 +74,7 @@ struct Inherited {
   std::array<SignalAction, kLastSignal + 1> actions{};
 
   InodePointer program;
+  InodePointer interpreter;  // Its ld.so, if it has one.
   std::string name;
   std::shared_ptr<const std::string> arguments, environment, auxiliary_vector;  // As /proc has them.
 };
@@ -104,6 +105,10 @@ struct Process : Inherited {
 
   Nanoseconds run_time = 0;
   Nanoseconds childrens_run_time = 0;
+  bool has_worked_uncounted = false;
+  // A child that ends without having asked for a file's time, such as `date`, has read the calendar for its parent.
+  Nanoseconds last_read_calendar = 0;
+  bool has_asked_time_of_file = false;
   std::array<std::unique_ptr<Timer>, 3> interval_timers;
   std::unique_ptr<Timer> run_time_limit;
   std::map<int, PosixTimer> posix_timers;

@@ -5,6 +5,7 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/process/dispatch.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -13,14 +14,11 @@ constexpr Nanoseconds kTimePerTick = 8;
 constexpr Nanoseconds kTimePerCall = 1000;
 constexpr std::uint64_t kTicksPerCall = 128;
 constexpr std::uint64_t kUsualSlice = 1 << 16;
-// A limit that is nearer than this would lose too much of its time to the date of a file.
-constexpr Nanoseconds kNearDeadline = 10 * kSecond;
+constexpr std::uint64_t kBytesPerNanosecond = 2;
 
 constinit Random slices;
 constinit std::uint64_t slice_left = 0;
 constinit bool has_given_up_turn = false;
-constinit Nanoseconds last_change_of_file = 0;
-constinit Nanoseconds next_change_of_file = 0;  // At the earliest.
 
 // One slice in four is shorter, by up to 512 times, so that even a brief race has several outcomes.
 std::uint64_t DrawSlice() {
@@ -47,6 +45,7 @@ void Spend(std::uint64_t ticks, Nanoseconds time) {
   tally.ticks += ticks;
   slice_left -= std::min(slice_left, ticks);
   test_clock.now += time;
+  NoteWork(time);
   ThisThread().run_time += time;
   ThisProcess().run_time += time;
 }
@@ -124,16 +123,10 @@ bool IsAlone() {
 }
 
 std::uint64_t TicksLeftInSlice() { return slice_left; }
+std::uint64_t TicksToCount() { return (TimeToCount() + kTimePerTick - 1) / kTimePerTick; }
 void SpendTicks(std::uint64_t ticks) { Spend(ticks, ticks * kTimePerTick); }
 void SpendOnCall() { Spend(kTicksPerCall, kTimePerCall); }
-
-void NoteEndOfProcess() {
-  if (IsAlone()) next_change_of_file = (last_change_of_file / kSecond + 1) * kSecond;
-}
-
-Nanoseconds DateChangeOfFile() {
-  if (Now() < next_change_of_file && NextDeadline() >= Now() + kNearDeadline) test_clock.now = next_change_of_file;
-  return last_change_of_file = Now();
-}
+void SpendOnBytes(std::uint64_t count) { Spend(0, count / kBytesPerNanosecond); }
+void SpendOnUncountedWork() { Spend(0, BeginUncountedWork()); }
 
 }  // namespace tine::kernel

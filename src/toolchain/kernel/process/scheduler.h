@@ -18,14 +18,13 @@ bool IsAlone();
 
 // What is left of the running thread's slice. It is not zero after Schedule.
 std::uint64_t TicksLeftInSlice();
+// How many more must be counted even if it is alone. See stopwatch.h.
+std::uint64_t TicksToCount();
 // These move the clock on.
 void SpendTicks(std::uint64_t ticks);
 void SpendOnCall();
-
-// The work of a process that is alone takes no time on the clock, though it may have taken hours. Python's cache and
-// many scripts compare files' times in whole seconds, so what is changed after such a process is dated in a later
-// second than what was changed before it.
-void NoteEndOfProcess();
-Nanoseconds DateChangeOfFile();  // It may move the clock on to that.
+void SpendOnBytes(std::uint64_t count);
+// Before the running thread runs with no count of its ticks.
+void SpendOnUncountedWork();
 
 }  // namespace tine::kernel

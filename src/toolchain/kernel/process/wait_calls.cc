@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -94,6 +95,7 @@ CallResult Waitid(int type, int id, User<siginfo_t> info, int options, User<rusa
 
 CallResult Getrusage(int who, User<rusage> usage) {
   if (who < RUSAGE_CHILDREN || who > RUSAGE_THREAD) return Error(EINVAL);
+  NoteReadingOfClock();
   return usage.Store(UsageOf(who == RUSAGE_SELF     ? ThisProcess().run_time
                              : who == RUSAGE_THREAD ? ThisThread().run_time
                                                     : ThisProcess().childrens_run_time));
