@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb bundle packages bench-packages test-packages bench-growth bench-history bench-interfaces bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces whole-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb bundle packages bench-packages test-packages bench-commands bench-growth bench-history bench-interfaces bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces whole-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -69,6 +69,10 @@ sweep: all
 # make planted-bugs ARGS="--only skip_a_sync"
 planted-bugs: | packages
 	/usr/bin/python3 tests/planted/plant.py --jobs $(JOBS) $(ARGS)
+
+# make bench-commands ARGS="../earlier/build/lib/tine/kernel build/lib/tine/kernel"
+bench-commands: all
+	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 bench/commands.py $(ARGS)
 
 bench-overhead: examples plain-examples
 	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"

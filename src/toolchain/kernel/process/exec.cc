@@ -5,6 +5,7 @@
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/futex.h"
 #include "toolchain/kernel/process/loader.h"
+#include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
 #include "toolchain/kernel/process/turns.h"
 
@@ -65,6 +66,7 @@ void LeaveOldProgram(Process& process, Thread& thread) {
   process.posix_timers.clear();
   process.exit_signal = SIGCHLD;
   process.has_run_program = true;
+  process.has_asked_time_of_file = false;
   process.holds_parent = false;
   // Within the call, since a timeout is replayed by its count of calls, and a mapping decides whether a file is delivered.
   if (process.space.use_count() == 1) return process.space->DropWriters();
@@ -114,6 +116,7 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   process.interpreter = next->interpreter ? next->interpreter->file : nullptr;
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);
   process.next_program = std::move(next);
+  SpendOnProgram();
   return {};
 }
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Nanoseconds kTimePerTick = 8;
 constexpr Nanoseconds kTimePerCall = 1000;
+constexpr Nanoseconds kTimePerProgram = 1'500'000;  // About what Linux takes to start and end one.
 constexpr std::uint64_t kTicksPerCall = 128;
 constexpr std::uint64_t kUsualSlice = 1 << 16;
 constexpr std::uint64_t kBytesPerNanosecond = 2;
@@ -126,6 +127,7 @@ std::uint64_t TicksLeftInSlice() { return slice_left; }
 std::uint64_t TicksToCount() { return (TimeToCount() + kTimePerTick - 1) / kTimePerTick; }
 void SpendTicks(std::uint64_t ticks) { Spend(ticks, ticks * kTimePerTick); }
 void SpendOnCall() { Spend(kTicksPerCall, kTimePerCall); }
+void SpendOnProgram() { Spend(0, kTimePerProgram); }
 void SpendOnBytes(std::uint64_t count) { Spend(0, count / kBytesPerNanosecond); }
 void SpendOnUncountedWork() { Spend(0, BeginUncountedWork()); }
 

@@ -23,6 +23,7 @@ std::uint64_t TicksToCount();
 // These move the clock on.
 void SpendTicks(std::uint64_t ticks);
 void SpendOnCall();
+void SpendOnProgram();
 void SpendOnBytes(std::uint64_t count);
 // Before the running thread runs with no count of its ticks.
 void SpendOnUncountedWork();
