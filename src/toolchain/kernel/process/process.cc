@@ -122,8 +122,10 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   Process& process = ThisProcess();
   if (IsDebugged()) StopAtEndOfProcess(wait_status);
   if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
-  if (process.parent != nullptr && !process.has_asked_time_of_file) {
-    process.parent->last_read_calendar = std::max(process.parent->last_read_calendar, process.last_read_calendar);
+  if (Process* const parent = process.parent; parent != nullptr && process.has_asked_time_of_file) {
+    parent->has_asked_time_of_file = true;
+  } else if (parent != nullptr) {
+    parent->last_read_calendar = std::max(parent->last_read_calendar, process.last_read_calendar);
   }
   if (process.id == kFirstProcessId) BeginEndOfTest(wait_status, cause);
   if (CountLiveProcesses() == 1) EndTestIfFirstProcessHas();

@@ -106,7 +106,7 @@ struct Process : Inherited {
   Nanoseconds run_time = 0;
   Nanoseconds childrens_run_time = 0;
   bool has_worked_uncounted = false;
-  // A child that ends without having asked for a file's time, such as `date`, has read the calendar for its parent.
+  // A child such as `date` has read the calendar for its parent, unless it or a child of its own asked a file's time.
   Nanoseconds last_read_calendar = 0;
   bool has_asked_time_of_file = false;
   std::array<std::unique_ptr<Timer>, 3> interval_timers;
