@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
-#include "execute/program/instruction.h"
+#include "execute/program/double_shift.h"
 #include "target.h"
 #include "toolchain/kernel/cpu/usual_lengths.h"
 
@@ -36,8 +36,8 @@ bool IsFlowOf(Ours kind, Flow flow) {
 }
 
 bool Agree(ByteView code) {
-  const Instruction theirs = Instruction::Decode(code);
   const kernel::DecodedInstruction ours = kernel::Decode(code);
+  const Instruction theirs = AsDefinedDoubleShift(code, ours.needs_check_of_count).value_or(Instruction::Decode(code));
   if (theirs.mnemonic == 0) return true;  // No processor runs it, so a copy of it faults too.
   // A wrong length for these only leaves a function to the translator: AMD's own sets, and moves to control registers.
   const bool is_rare =

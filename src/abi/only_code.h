@@ -9,5 +9,7 @@ namespace tine::abi {
 inline constexpr char kOnlyCodeSection[] = ".tine.only_code";
 // Follows the size, unless the compiler was too old to list the signals that the function exposes. See skipping.h.
 inline constexpr std::uint64_t kListsExposedSignals = 0x6465'736f'7078'652e;
+// Stands for that, and says too that the function has an `asm` with `shld` or `shrd`. See double_shift.h.
+inline constexpr std::uint64_t kListsSignalsAndHasOwnShifts = kListsExposedSignals + 1;
 
 }  // namespace tine::abi

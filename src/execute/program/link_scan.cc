@@ -5,6 +5,7 @@
 
 #include "base/worker_pool.h"
 #include "execute/program/clues.h"
+#include "execute/program/double_shift.h"
 #include "execute/program/flag_flow.h"
 #include "execute/program/references.h"
 #include "execute/program/symbols.h"
@@ -19,7 +20,7 @@ class SegmentScan {
  public:
   SegmentScan(ByteView code, const CodeClues& clues, CodeMap map, const References& references,
               std::span<const abi::Range> trusted)
-      : code_(code), base_(clues.base), map_(std::move(map)), bytes_(code.size()) {
+      : code_(code), base_(clues.base), map_(std::move(map)), own_shifts_(references.with_own_shifts), bytes_(code.size()) {
     for (const abi::Range& range : trusted) SetOrigin(range, Origin::kTrusted);
     for (const abi::Range& range : references.only_code) SetOrigin(range, Origin::kCompiled);
     for (const abi::Address symbol : references.symbols) EnterIfForeign(symbol - base_);
@@ -55,7 +56,12 @@ class SegmentScan {
   }
 
   Instruction InstructionAt(std::size_t at) const {
-    return bytes_[at].origin == Origin::kTrusted ? map_.InstructionAt(at) : Instruction::Decode(code_.subspan(at));
+    const Instruction instruction =
+        bytes_[at].origin == Origin::kTrusted ? map_.InstructionAt(at) : Instruction::Decode(code_.subspan(at));
+    if (instruction.kind != Kind::kProcessorState) return instruction;
+    const auto has_it = [&](abi::Range function) { return function.Contains(base_ + at); };
+    const bool is_compilers_own = bytes_[at].origin == Origin::kCompiled && std::ranges::none_of(own_shifts_, has_it);
+    return AsDefinedDoubleShift(code_.subspan(at), is_compilers_own).value_or(instruction);
   }
 
   bool IsForeign(std::size_t at) const { return bytes_[at].origin == Origin::kForeign; }
@@ -135,6 +141,7 @@ class SegmentScan {
   ByteView code_;
   abi::Address base_;
   CodeMap map_;
+  std::span<const abi::Range> own_shifts_;
   std::vector<Byte> bytes_;
   std::vector<std::size_t> pending_;
 };

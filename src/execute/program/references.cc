@@ -30,8 +30,10 @@ void AddFunction(const ElfFile& program, const Elf64_Rela& relocation, const Elf
   const ByteView size = program.LoadedAt(relocation.r_offset + (is_wide ? 8 : 4));
   const abi::Address begin = symbol.st_value + relocation.r_addend;
   found.only_code.push_back({begin, begin + (size.size() < 4 ? 0 : ElementsOf<std::uint32_t>(size.first(4))[0])});
-  if (size.size() >= 12 && ElementsOf<std::uint64_t>(size.subspan(4, 8))[0] == abi::kListsExposedSignals)
+  const std::uint64_t tag = size.size() >= 12 ? ElementsOf<std::uint64_t>(size.subspan(4, 8))[0] : 0;
+  if (tag == abi::kListsExposedSignals || tag == abi::kListsSignalsAndHasOwnShifts)
     found.examined.push_back(found.only_code.back());
+  if (tag == abi::kListsSignalsAndHasOwnShifts) found.with_own_shifts.push_back(found.only_code.back());
 }
 
 }  // namespace

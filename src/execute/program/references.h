@@ -18,6 +18,7 @@ struct References {
   std::vector<abi::Address> exported;  // Those of them that are not local.
   std::vector<abi::Range> only_code;   // See abi/only_code.h.
   std::vector<abi::Range> examined;    // Those of them that have abi::kListsExposedSignals.
+  std::vector<abi::Range> with_own_shifts;  // Those of them in which an `asm` has `shld` or `shrd`.
 };
 
 }  // namespace tine

@@ -131,15 +131,18 @@ void VouchForCode(llvm::Module& module) {
   ForEachAssembly(module, [&](llvm::CallBase& /*call*/, const InlineAsm& assembly) {
     has_macros |= Matches(assembly.getAsmString(), kDefinesMacros);
   });
-  llvm::SmallPtrSet<const llvm::Function*, 8> may_hold_data;
+  llvm::SmallPtrSet<const llvm::Function*, 8> may_hold_data, has_own_shifts;
   ForEachAssembly(module, [&](llvm::CallBase& call, const InlineAsm& assembly) {
     if (has_macros || MayPlaceData(assembly.getAsmString())) may_hold_data.insert(call.getFunction());
+    if (Matches(assembly.getAsmString(), "[sS][hH][lLrR][dD]")) has_own_shifts.insert(call.getFunction());
   });
-  llvm::Constant* tag = llvm::ConstantInt::get(llvm::Type::getInt64Ty(module.getContext()), abi::kListsExposedSignals);
-  llvm::MDNode* listed = llvm::MDBuilder(module.getContext()).createPCSections({{abi::kOnlyCodeSection, {tag}}});
   for (llvm::Function& function : module) {
     if (function.isDeclaration() || may_hold_data.contains(&function)) continue;
-    function.setMetadata(llvm::LLVMContext::MD_pcsections, listed);
+    llvm::Constant* tag = llvm::ConstantInt::get(
+        llvm::Type::getInt64Ty(module.getContext()),
+        has_own_shifts.contains(&function) ? abi::kListsSignalsAndHasOwnShifts : abi::kListsExposedSignals);
+    function.setMetadata(llvm::LLVMContext::MD_pcsections,
+                         llvm::MDBuilder(module.getContext()).createPCSections({{abi::kOnlyCodeSection, {tag}}}));
   }
 }
 

@@ -269,9 +269,13 @@ class Decoder {
         return kUndefined;
       case 0x52 ... 0x53:
         return kApproximation;
-      case 0xa4 ... 0xa5:
-      case 0xac ... 0xad:
-        return is_16_bits() ? kRefused : kPlain;  // Undefined results.
+      case 0xa4:
+      case 0xac:
+        return is_16_bits() && (decoded_.immediate & 31) > 16 ? kRefused : kPlain;  // An undefined result.
+      case 0xa5:
+      case 0xad:
+        decoded_.needs_check_of_count = is_16_bits();
+        return kPlain;
       case 0xae:
         if (decoded_.is_vex) return in_memory && (extension() & 6) == 2 ? kPlain : kRefused;
         if (!in_memory) return extension() >= 5 ? kPlain : kRefused;

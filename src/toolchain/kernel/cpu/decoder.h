@@ -70,6 +70,8 @@ struct DecodedInstruction {
   bool has_address_size = false;
   bool has_fs = false;
   bool has_gs = false;  // It is refused, since the kernel has that segment for itself.
+  // A plain `shld` or `shrd` of 16 bits by %cl, whose result is defined only for a count up to 16.
+  bool needs_check_of_count = false;
   std::int32_t displacement = 0;
   std::int32_t immediate = 0;  // If it has 1, 2 or 4 bytes.
 };

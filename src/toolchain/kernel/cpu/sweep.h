@@ -1,8 +1,9 @@
 // Finds, in 64 KiB of an ELF file, the instructions that must not run where they lie.
 //
-// Each function that the unwinder's table names is decoded from its start, and must end where the table says. Its
-// instructions that are for the kernel are then certain, and can be replaced. Any other byte may be code or data, and
-// is never changed: a page in which one might start such an instruction is left to the translator.
+// Each function that the unwinder's table names is decoded from its start. One of its instructions is certain, and can
+// be replaced, only if the function's own branches lead there with no call on the way, they all agree with that
+// decoding, and nothing in the function names its bytes. Any other byte may be code or data, and is never changed: a
+// page in which one might start such an instruction is left to the translator.
 #pragma once
 
 #include <map>

@@ -82,6 +82,7 @@ class BlockTranslator {
     is_copy_ = false;
     switch (instruction_.kind) {
       case Kind::kPlain:
+        if (instruction_.needs_check_of_count) CheckCount();
         Copy();
         return true;
       case Kind::kJumpIf:
@@ -107,6 +108,22 @@ class BlockTranslator {
         code_cache.WriteExit(code_, {.kind = Exit::Kind::kInstruction, .pc = pc_});
         return false;
     }
+  }
+
+  // Leaves the instruction to the kernel if the low five bits of %cl are above 16. It keeps the flags.
+  void CheckCount() {
+    code_.Store(kRcx, Assembler::kSavedRcx);
+    code_.Bytes(0x8d, 0x0c, 0xcd, 0, 0, 0, 0);  // lea (,%rcx,8), %ecx
+    code_.Bytes(0x0f, 0xb6, 0xc9);              // movzbl %cl, %ecx
+    code_.Bytes(0x8d, 0x49, 256 - 17 * 8);      // lea 120(%rcx), %ecx
+    code_.Bytes(0x0f, 0xb6, 0xcd);              // movzbl %ch, %ecx
+    const Address is_in_range = code_.BranchIfRcxIsZero();
+    code_.Jump(code_cache.cold().at());
+    code_cache.cold().Load(kRcx, Assembler::kSavedRcx);
+    code_cache.WriteExit(code_cache.cold(), {.kind = Exit::Kind::kInstruction, .pc = pc_});
+    code_.Land(is_in_range);
+    code_.Load(kRcx, Assembler::kSavedRcx);
+    code_cache.NoteOrigin({.pc = pc_, .is_copy = true});
   }
 
   void Copy() {

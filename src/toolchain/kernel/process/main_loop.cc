@@ -76,6 +76,10 @@ void OnInstruction(Registers& registers, bool counts_ticks) {
     default:
       break;
   }
+  if (instruction.needs_check_of_count && (registers[kRcx] & 31) > 16) {
+    FailTest(Text(ThisProcess().name, " shifted 16 bits by more than 16 with shld or shrd at ",
+                  ThisSpace().Describe(registers.rip), ", whose result depends on the processor"));
+  }
   if (instruction.kind < Kind::kSystemCall) return code_cache.Empty();  // It was not there when it was translated.
   if (const auto done = Emulate(instruction, registers); !done) {
     done.error() == 0 ? RaiseFault(SIGSEGV, SI_KERNEL, 0) : RaiseBadAccess(done.error());
