@@ -25,9 +25,9 @@ OF_STEPS = {
 }
 # The bench's arguments for each.
 OF_ENDS = {
-    "exit": (["exit=3"], ["^exit with status 3"]),
+    "exit": (["warn=the checksum is wrong", "exit=3"], ["^exit with status 3|checksum"]),
     "crash": (["crash"], ["^bad access"]),
-    "abort": (["unmatched"], ["^abort was called"]),
+    "abort": (["warn=error: a packet is unmatched", "unmatched"], ["^abort was called|unmatched"]),
     "limit": (["hang"], ["^passed max_ticks"]),
     "wrong": ([], ["result differs"]),
 }
@@ -111,7 +111,7 @@ def test_verdicts_and_the_gate_agree_with_a_plain_model(seed, tine, compile_prog
     for name, plan in plans.items():
         fewer = dataclasses.replace(plan, lines=draw.sample(plan.lines, k=draw.randint(0, len(plan.lines))))
         more = dataclasses.replace(plan, lines=draw.sample([*plan.lines, draw.choice([*OF_BENCH])], k=len(plan.lines) + 1))
-        plans[name] = draw.choice([plan, fewer, more, dataclasses.replace(plan, ending=draw_plan(draw).ending), draw_plan(draw)])
+        plans[name] = draw.choice([plan, fewer, more, dataclasses.replace(plan, ending=draw.choice(["", "exit", "crash", "abort"])), draw_plan(draw)])
     change = Night(plans, draw, tmp_path / "change")
 
     def run(night, *flags):

@@ -140,9 +140,9 @@ class Linux:
             words = [word.replace("{seed}", str(test.seed)) for word in words]
             done = subprocess.run(words, cwd=folder, env=ENVIRONMENT, capture_output=True, text=True, input="", check=False)
             text, errors, code = text + done.stdout, errors + done.stderr, done.returncode
-            if code or "%Error" in text:
+            unwaived = [line for line in re.findall("%Error.*", text) if WAIVED not in line]
+            if code or unwaived:
                 break
-        unwaived = [line for line in re.findall("%Error.*", text) if WAIVED not in line]
         verdict = "failed" if code or unwaived else "waived" if WAIVED in text else "passed"
         (folder / "stdout.log").write_text(text)
         (folder / "stderr.log").write_text(errors)
