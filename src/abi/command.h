@@ -85,6 +85,10 @@ inline constexpr std::uint64_t kPassesFilesOn = 1 << 16;
 inline constexpr std::uint64_t kIsDebugged = 1 << 17;
 // The option for the step after a bench, whose clock starts later than that of the step before.
 inline constexpr std::uint64_t kIsAfterBench = 1 << 18;
+// From rules 16: the node takes a kObjection.
+inline constexpr std::uint64_t kMayObject = 1 << 24;
+// Nothing else would show that Icarus ended at $stop, so the kernel has it say so by its exit status.
+inline constexpr std::uint64_t kSeesStops = 1 << 25;
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {
@@ -131,6 +135,9 @@ struct Message {
     kExchange = 15,      // A Space. It has copied the last runs to or from the Exchange. The reply comes with the next.
     kPassedName = 16,    // An abi::PassedName. Sent at the end.
     kStopped = 17,       // With kIsDebugged: a Stop, or the answer to a Request. The reply comes with the next Request.
+    // With kMayObject, and at the end: why a simulator showed no success. That follows a line with its subject, such as
+    // the name of one of cocotb's tests. An error in the text that has the subject has told of it already.
+    kObjection = 24,
   };
   static constexpr std::uint32_t kMostPayloadBytes = 64 << 10;
 
@@ -175,7 +182,7 @@ struct End {
   std::uint64_t calls = 0;
   std::uint64_t ticks = 0;
   std::uint64_t digest = 0;  // Of each call's thread, number, result and time.
-  // 1 if it asked for entropy, or if the end of a slice switched between the threads of one process.
+  // 1 if its seed can have changed what it did, by entropy or by the order of its threads.
   std::uint64_t has_met_chance = 0;
 };
 

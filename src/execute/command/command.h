@@ -56,6 +56,12 @@ struct CommandUsage {
   std::uint64_t peak_memory_bytes = 0;
 };
 
+// See abi::command::Message::Kind::kObjection.
+struct Objection {
+  std::string subject;
+  std::string sentence;
+};
+
 // All but `usage` is the same on every run.
 struct CommandOutcome {
   abi::command::Ending ending{};
@@ -67,6 +73,7 @@ struct CommandOutcome {
   // Warnings that name the files that it looked for last, and never found. They are worth showing only if the test
   // fails, which the caller may decide by its text.
   std::vector<std::string> missing_files;
+  std::vector<Objection> objections;
   std::string passed_names;  // With abi::command::kPassesFilesOn: encoded abi::PassedNames.
   std::uint64_t calls = 0;   // Log this for kTimedOut.
   std::uint64_t ticks = 0;   // Those that were counted. Without `max_ticks`, a thread that is alone has none counted.

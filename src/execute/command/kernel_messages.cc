@@ -36,6 +36,14 @@ bool AddSentence(std::vector<std::string>& sentences, ByteView text) {
   return true;
 }
 
+bool AddObjection(std::vector<Objection>& objections, std::string_view text) {
+  constexpr std::size_t kMostObjections = 1000;
+  const std::size_t end = text.find('\n');
+  if (end == std::string_view::npos || objections.size() == kMostObjections) return false;
+  objections.push_back({std::string(text.substr(0, end)), PrintableLine(AsBytes(text.substr(end + 1)))});
+  return true;
+}
+
 }  // namespace
 
 std::string PrintableLine(ByteView text) {
@@ -97,6 +105,8 @@ Result<bool> KernelMessages::Obey(Message::Kind kind, ByteView payload) {
       return AddSentence(outcome_.warnings, payload);
     case kMissingFile:
       return AddSentence(outcome_.missing_files, payload);
+    case kObjection:
+      return AddObjection(outcome_.objections, AsText(payload));
     case kOutput:
       return AddOutput(payload);
     case kPassedName:

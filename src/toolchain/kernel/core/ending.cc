@@ -6,8 +6,10 @@
 #include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/files/missing_files.h"
 #include "toolchain/kernel/files/outputs.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/process.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
@@ -20,10 +22,11 @@ constexpr std::uint64_t kTicksToFindHang = 16 << 20;
 [[noreturn]] void SendEnd(Ending ending, std::uint32_t status, std::string_view reason) {
   const bool has_timed_out = ending == Ending::kTimedOut;
   ReportMissingFiles();
+  ReportSimulators(/*is_cut_short=*/ending != Ending::kExited || status != 0);
   SendOutputs(/*without_mapped=*/has_timed_out);
   const abi::command::End end = {ending,       status,
                                  tally.calls,  has_timed_out ? tally.ticks_at_last_call : tally.ticks,
-                                 tally.digest, tally.has_met_chance};
+                                 tally.digest, HasMetChance()};
   SendToNode(MessageKind::kEnd, Text(BytesOf(end), reason.substr(0, 4096)));
   AwaitDeath();
 }

@@ -13,8 +13,6 @@ struct Tally {
   std::uint64_t ticks = 0;
   std::uint64_t ticks_at_last_call = 0;
   std::uint64_t digest = 0;
-  // See abi::command::End. The entropy that the loader and the C library take for themselves does not count.
-  bool has_met_chance = false;
 
   // It ends the test if that is one more than its `timeout` allowed.
   void CountCall();

@@ -9,6 +9,7 @@
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/cpu/x87.h"
 #include "toolchain/kernel/memory/user.h"
+#include "toolchain/kernel/process/chance.h"
 
 namespace tine::kernel {
 namespace {
@@ -104,7 +105,7 @@ class Emulator {
   Access Draw() {
     std::uint64_t& result = registers_[instruction_.rm()];
     const std::uint64_t value = entropy.Next();
-    tally.has_met_chance = true;
+    NoteChance();
     if ((instruction_.rex & DecodedInstruction::kRexW) != 0) {
       result = value;
     } else {

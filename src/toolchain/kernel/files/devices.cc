@@ -8,6 +8,7 @@
 #include "toolchain/kernel/files/file.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/files/terminal.h"
+#include "toolchain/kernel/process/chance.h"
 
 namespace tine::kernel {
 namespace {
@@ -21,7 +22,7 @@ class MemoryDevice : public File {
     const std::uint64_t count = minor() == kNull ? 0 : TRY(to.Limit(to.wanted()));
     for (std::uint64_t done = 0; done < count;) {
       const std::span<char> piece = to.NextPiece(count - done);
-      tally.has_met_chance |= minor() >= kRandom;
+      if (minor() >= kRandom) NoteChance();
       minor() >= kRandom ? entropy.Fill(piece) : std::fill(piece.begin(), piece.end(), 0);
       done += piece.size();
     }

@@ -6,6 +6,7 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/devices.h"
 #include "toolchain/kernel/files/paths.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/machine.h"
 
 namespace tine::kernel {
@@ -48,7 +49,7 @@ std::string Statistics() {
 }
 
 std::string Uuid() {
-  tally.has_met_chance = true;
+  NoteChance();
   const std::string digits = Hex(entropy.Next(), 16) + Hex(entropy.Next() >> 2 | std::uint64_t{1} << 63, 16);
   return Text(digits.substr(0, 8), "-", digits.substr(8, 4), "-4", digits.substr(13, 3), "-", digits.substr(16, 4), "-",
               digits.substr(20), "\n");

@@ -2,6 +2,7 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/file.h"
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
@@ -73,6 +74,7 @@ CallResult Mmap(Address hint, std::uint64_t size, int protection, int flags, int
   Region region{.end = begin + size, .protection = protection & kAllProtections, .is_shared = type != MAP_PRIVATE};
   TRY(SetFile(region, file.get(), size, offset));
   ThisSpace().Map(begin, std::move(region));
+  if (file && (protection & PROT_EXEC) != 0) NoteLibrary(*file->inode());
   return begin;
 }
 

@@ -3,9 +3,11 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/futex.h"
 #include "toolchain/kernel/process/loader.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/simulators.h"
 #include "toolchain/kernel/process/turns.h"
 
 namespace tine::kernel {
@@ -110,6 +112,8 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   Process& process = ThisProcess();
   LeaveOldProgram(process, ThisThread());
   process.program = next->program.file;
+  NoteDriver();
+  NoteProgram(*process.program, next->arguments);
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);
   process.next_program = std::move(next);
   return {};

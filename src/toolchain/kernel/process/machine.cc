@@ -8,6 +8,7 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/chance.h"
 
 namespace tine::kernel {
 namespace {
@@ -32,7 +33,7 @@ CallResult Getrandom(Address address, std::uint64_t size, unsigned flags) {
   Buffers buffers = TRY(Buffers::Of(address, size, PROT_WRITE));
   const std::uint64_t count = TRY(buffers.Limit(size));
   // The C library asks for just one word, without blocking, for malloc and for mkstemp.
-  tally.has_met_chance |= count > 0 && (size != sizeof(std::uint64_t) || flags != GRND_NONBLOCK);
+  if (count > 0 && (size != sizeof(std::uint64_t) || flags != GRND_NONBLOCK)) NoteChance();
   if (count > 0) entropy.Fill(buffers.NextPiece(count));
   return count;
 }

@@ -8,31 +8,17 @@
 #include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/files/terminal.h"
 #include "toolchain/kernel/process/futex.h"
+#include "toolchain/kernel/process/leftovers.h"
 #include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
 
 constexpr std::size_t kMostThreads = 32768;
 
-// On the test's clock. It ends a process that was left running, and that never waits.
-constexpr Nanoseconds kMostTimeAfterFirstProcess = kSecond;
-
 constinit int next_id = kFirstProcessId;
-
-struct EndOfTest {
-  int wait_status;
-  std::string cause;
-  Timer at_latest{[](std::uint64_t) { EndTestIfFirstProcessHas(); }};
-};
-constinit EndOfTest* end_of_test = nullptr;
-
-// Other processes may still hold its text, as the `tee` of `exec > >(tee log)` does, and the verdict needs that.
-void BeginEndOfTest(int wait_status, std::string_view cause) {
-  end_of_test = new EndOfTest{wait_status, std::string(cause)};
-  end_of_test->at_latest.Set({kMostTimeAfterFirstProcess, 0});
-}
 
 std::size_t CountLiveProcesses() {
   return std::ranges::count_if(AllProcesses(), [](const auto& entry) { return !entry.second->has_ended(); });
@@ -123,6 +109,7 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   if (IsDebugged()) StopAtEndOfProcess(wait_status);
   if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
   NoteEndOfProcess();
+  NoteEndOfSimulator(wait_status);
   if (process.id == kFirstProcessId) BeginEndOfTest(wait_status, cause);
   if (CountLiveProcesses() == 1) EndTestIfFirstProcessHas();
   EndOtherThreads();
@@ -139,10 +126,6 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   process.posix_timers.clear();
   GiveAwayChildren(process);
   ReportToParent(process, wait_status);
-}
-
-void EndTestIfFirstProcessHas() {
-  if (end_of_test != nullptr) EndWithStatus(end_of_test->wait_status, end_of_test->cause);
 }
 
 siginfo_t DescribeChange(const Process& process, int wait_status) {

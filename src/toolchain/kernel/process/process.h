@@ -92,6 +92,7 @@ struct Process : Inherited {
   bool reaps_orphans = false;
   bool has_run_program = false;  // Since its fork.
   bool holds_parent = false;     // From vfork until it execs or ends.
+  bool is_driver = false;        // A child of it has become another program.
   Nanoseconds start_time = 0;
 
   std::shared_ptr<AddressSpace> space;
@@ -133,8 +134,6 @@ Thread& AddThread(const std::shared_ptr<Process>& process, const Thread& model);
 void EndThisThread(int exit_status);
 void EndThisProcess(int wait_status, std::string_view cause = {});
 void EndOtherThreads();
-// For when every thread waits. The test ends with the status of its first process.
-void EndTestIfFirstProcessHas();
 
 // Tells the parent that it has ended, stopped or gone on, with that wait status.
 void ReportToParent(Process& process, int wait_status);

@@ -3,7 +3,9 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/dispatch.h"
+#include "toolchain/kernel/process/leftovers.h"
 #include "toolchain/kernel/process/signals.h"
 
 namespace tine::kernel {
@@ -73,7 +75,8 @@ Nanoseconds NextDeadline() {
 }
 
 void JumpClock() {
-  EndTestIfFirstProcessHas();
+  const auto sleeps = [](const auto& thread) { return thread->call.deadline != kNever; };
+  EndTestIfNothingIsOwed(/*can_wake=*/std::ranges::any_of(AllThreads(), sleeps));
   const Nanoseconds next = NextDeadline();
   if (next == kNever) FailAsDeadlocked();
   test_clock.now = next;
@@ -93,7 +96,7 @@ void SeedScheduler(std::uint64_t seed) {
 void Schedule() {
   Timer::FireThoseDue();
   if (slice_left > 0 && CanRun(ThisThread())) return;
-  tally.has_met_chance = tally.has_met_chance || IsPreemptedBySibling(ThisThread());
+  if (IsPreemptedBySibling(ThisThread())) NoteChance();
   has_given_up_turn = false;
   auto& threads = AllThreads();
   std::size_t next = 0;  // Where the one after this will be.

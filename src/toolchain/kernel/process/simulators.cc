@@ -1,0 +1,175 @@
+#include "toolchain/kernel/process/simulators.h"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/files/file.h"
+#include "toolchain/kernel/files/paths.h"
+#include "toolchain/kernel/process/cocotb_results.h"
+#include "toolchain/kernel/process/process.h"
+#include "toolchain/kernel/process/signals.h"
+
+namespace tine::kernel {
+namespace {
+
+constexpr std::size_t kMostObjections = 1000;
+
+struct Simulator {
+  std::string name;  // Empty if it is known only for having loaded cocotb.
+  bool exits_at_stop = false;
+  std::optional<Nanoseconds> began_cocotb;
+};
+
+struct Seen {
+  std::map<int, Simulator> running;  // By the id of its process.
+  std::vector<std::string> objections;
+  bool has_started = false;
+  std::set<std::string> plusargs;  // The test's own, until one of them has reached Icarus.
+  bool has_run_icarus = false;
+  bool has_run_plain = false;
+  bool has_cocotb_seeded_itself = false;
+};
+
+Seen& State() {
+  static Seen seen;
+  return seen;
+}
+
+// See abi::command::Message::Kind::kObjection.
+void Object(std::string_view subject, std::string_view sentence) {
+  if (State().objections.size() < kMostObjections) State().objections.push_back(Text(subject, "\n", sentence));
+}
+void Object(std::string_view sentence) { Object(sentence, sentence); }
+
+bool IsPlusarg(std::string_view argument) {
+  const auto is_compilers = [&](std::string_view start) { return argument.starts_with(start); };
+  return argument.size() > 1 && argument[0] == '+' && argument[1] >= 'A' &&
+         std::ranges::none_of(std::array{"+define+", "+incdir+", "+libext+"}, is_compilers);
+}
+
+// What follows `start` in the first of the texts that has it. Each of them ends with a NUL.
+std::optional<std::string> ValueIn(const std::string& texts, std::string_view start) {
+  for (std::size_t at = 0; at < texts.size(); at = texts.find('\0', at) + 1) {
+    if (texts.compare(at, start.size(), start) == 0) return texts.c_str() + at + start.size();
+  }
+  return std::nullopt;
+}
+
+// Under -n, Icarus 11 ends at $stop just as at $finish, with no word. -N differs only in its exit status there.
+void NoteIcarus(std::vector<std::string>& arguments) {
+  Simulator icarus = {.name = "vvp"};
+  std::size_t next = 1;
+  while (next < arguments.size() && arguments[next].starts_with('-')) {
+    std::string& options = arguments[next++];
+    const std::size_t with_value = options.find_first_of("lMm");
+    if (with_value == options.size() - 1) ++next;
+    if (const std::size_t quiet = options.find('n');
+        quiet < with_value && (launch().options & abi::command::kSeesStops) != 0) {
+      options[quiet] = 'N';
+      icarus.exits_at_stop = true;
+    }
+  }
+  if (next >= arguments.size()) return;  // It has no design, as with -V.
+  Seen& seen = State();
+  seen.running[ThisProcess().id] = icarus;
+  seen.has_run_icarus = true;
+  if (std::ranges::any_of(arguments, [&](const std::string& word) { return seen.plusargs.contains(word); })) {
+    seen.plusargs.clear();
+  }
+}
+
+bool RunsGhdl(std::string_view program, const std::vector<std::string>& arguments) {
+  constexpr std::array<std::string_view, 4> kVerbs = {"-r", "run", "--elab-run", "elab-run"};
+  return (program == "ghdl" || program.starts_with("ghdl-")) && arguments.size() > 1 &&
+         std::ranges::count(kVerbs, arguments[1]) > 0;
+}
+
+// The file is read now, since a script may remove it, or the next simulation write over it.
+void CheckCocotbsResults(Process& process, Nanoseconds began) {
+  const std::string name = ValueIn(*process.environment, "COCOTB_RESULTS_FILE=").value_or("results.xml");
+  const std::string path = name.starts_with('/') ? name : Text(process.folder->Path(), "/", name);
+  const Result<Entry> entry = Resolve(AT_FDCWD, path, LastLink::kFollowed);
+  const InodePointer file = entry ? entry->inode : nullptr;
+  if (!file || !S_ISREG(file->mode) || !(file->is_new || file->contents.has_changed()) || file->modified < began) {
+    return Object(Text("cocotb began, and ended without writing ", BaseName(name)));
+  }
+  const CocotbResults results = ReadCocotbResults(file->contents.Read(0, file->contents.size()));
+  for (const auto& [test, why] : results.failures) Object(test, Text(test, " failed", why.empty() ? "" : ": ", why));
+  if (!results.is_whole) return Object(Text("cocotb's ", BaseName(name), " is cut short"));
+  if (results.tests_run == 0) Object(Text("cocotb ran no test, by its ", BaseName(name)));
+}
+
+// A script that expects a failure sends the simulator's text to a file, and checks that itself.
+bool PrintsToFile(Process& process) {
+  const Result<Descriptors::Slot*> slot = process.descriptors.Find(1);
+  return slot && S_ISREG((*slot)->file->inode()->mode);
+}
+
+void CheckStatus(const Simulator& simulator, int wait_status) {
+  constexpr std::array kCrashes = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
+  if (WIFSIGNALED(wait_status) && std::ranges::count(kCrashes, WTERMSIG(wait_status)) > 0) {
+    Object(Text(simulator.name, " was killed by ", SignalName(WTERMSIG(wait_status))));
+  } else if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == 1 && simulator.exits_at_stop) {
+    if (!PrintsToFile(ThisProcess())) Object("", "vvp ended at $stop, or at an error");
+  } else if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) != 0 && !PrintsToFile(ThisProcess()) &&
+             ThisProcess().id != kFirstProcessId) {
+    Object("", Text(simulator.name, " exited with status ", WEXITSTATUS(wait_status)));
+  }
+}
+
+}  // namespace
+
+void NoteProgram(const Inode& program, std::vector<std::string>& arguments) {
+  Seen& seen = State();
+  if (!std::exchange(seen.has_started, true)) {
+    std::ranges::copy_if(arguments, std::inserter(seen.plusargs, seen.plusargs.end()), IsPlusarg);
+  }
+  if (program.name == "vvp") NoteIcarus(arguments);
+  if (RunsGhdl(program.name, arguments)) seen.running[ThisProcess().id] = {.name = "ghdl"};
+}
+
+void NoteLibrary(const Inode& library) {
+  if (!library.name.starts_with("libcocotbvpi_") && !library.name.starts_with("libcocotbvhpi_")) return;
+  const Process& process = ThisProcess();
+  if (ValueIn(*process.environment, "LD_TRACE_LOADED_OBJECTS=")) return;  // That is `ldd`.
+  std::optional<Nanoseconds>& began = State().running[process.id].began_cocotb;
+  began = began.value_or(Now());
+  const auto is_set = [&](std::string_view start) { return !ValueIn(*process.environment, start).value_or("").empty(); };
+  State().has_cocotb_seeded_itself |= !is_set("COCOTB_RANDOM_SEED=") && !is_set("RANDOM_SEED=") &&
+                                      !ValueIn(*process.arguments, "+seed=") &&
+                                      !ValueIn(*process.arguments, "+ntb_random_seed=");
+}
+
+void NoteEndOfSimulator(int wait_status) {
+  const auto ended = State().running.extract(ThisProcess().id);
+  if (!ended) return;
+  const Simulator& simulator = ended.mapped();
+  State().has_run_plain |= !simulator.began_cocotb;
+  if (simulator.began_cocotb) CheckCocotbsResults(ThisProcess(), *simulator.began_cocotb);
+  if (!simulator.name.empty()) CheckStatus(simulator, wait_status);
+}
+
+void ReportSimulators(bool is_cut_short) {
+  Seen& seen = State();
+  if ((launch().options & abi::command::kMayObject) == 0) return;
+  if (!is_cut_short) {
+    for (const auto& [id, simulator] : seen.running) {
+      if (simulator.began_cocotb) CheckCocotbsResults(*AllProcesses().at(id), *simulator.began_cocotb);
+    }
+    if (seen.has_run_icarus && !seen.plusargs.empty()) {
+      Object(Text("vvp was given none of the test's plusargs, such as ", *seen.plusargs.begin(),
+                  R"(; pass them on, as in vvp sim.vvp "$@")"));
+    }
+  }
+  for (const std::string& objection : seen.objections) SendToNode(MessageKind::kObjection, objection.substr(0, 4096));
+}
+
+bool HasRunPlainSimulator() { return State().has_run_plain; }
+bool HasCocotbSeededItself() { return State().has_cocotb_seeded_itself; }
+
+}  // namespace tine::kernel

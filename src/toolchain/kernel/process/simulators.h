@@ -1,0 +1,27 @@
+// A pass needs evidence. The kernel sees each simulator that it knows begin and end, whatever a script does with its
+// text, its files and its exit status. See journal/evidence-for-a-pass.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "toolchain/kernel/files/inode.h"
+
+namespace tine::kernel {
+
+// The running process has become this program. With abi::command::kSeesStops, a `vvp -n` becomes `vvp -N`.
+void NoteProgram(const Inode& program, std::vector<std::string>& arguments);
+// It has mapped that file as code.
+void NoteLibrary(const Inode& library);
+// It is ending, and still has its files.
+void NoteEndOfSimulator(int wait_status);
+
+// Sends the node whatever speaks against a pass. If the test was cut short, its last simulators owe no results.
+void ReportSimulators(bool is_cut_short);
+
+// Whether Icarus or GHDL has run without cocotb. Neither takes its seed from entropy or from the clock.
+bool HasRunPlainSimulator();
+// Whether cocotb has run with no seed given, and so has taken one from the clock.
+bool HasCocotbSeededItself();
+
+}  // namespace tine::kernel
