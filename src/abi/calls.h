@@ -250,7 +250,8 @@ struct FileAccess {
 struct Warn {
   // kRepeat: a test passes, but is the same run as those of its other seeds. kSeeds: it exits or aborts with a failure,
   // and would have failed for its seeds anyway. The node keeps that only if it might excuse the failure.
-  enum class Kind : std::uint8_t { kCall, kFile, kVariable, kRepeat, kSeeds, kLast = kSeeds };
+  // kUnread, from rules 16: the path of a file that a test wanted to read. It fails if the submitter had that.
+  enum class Kind : std::uint8_t { kCall, kFile, kVariable, kRepeat, kSeeds, kUnread, kLast = kUnread };
   Buffer text;  // For kVariable, just the name of one that was asked for in vain. The node words it, or drops it.
   Kind kind;
 };

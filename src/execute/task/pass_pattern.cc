@@ -11,9 +11,9 @@
 namespace tine {
 namespace {
 
-// Each escape, set, and other byte.
+// Each escape, set, and other byte. A set has its count with it.
 std::vector<std::string> PartsOf(const std::string& pattern) {
-  static const LazyRE2 kPart = {.pattern_ = R"((?s)(\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\]|.))",
+  static const LazyRE2 kPart = {.pattern_ = R"((?s)(\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\][+*{]?|.))",
                                 .options_ = RE2::Latin1};
   std::vector<std::string> parts;
   re2::StringPiece rest(pattern);
@@ -23,11 +23,18 @@ std::vector<std::string> PartsOf(const std::string& pattern) {
 
 bool IsSet(const std::string& part) { return part.starts_with('['); }
 
-// No set needs a letter twice, as [PASS] has.
+// No set needs a letter twice, as [PASS] has. Nor does one that stands for a single character have a run of letters, as
+// [OK] has, unless each is there in both cases.
 bool IsWordInBrackets(const std::string& part) {
   if (!IsSet(part) || part[1] == '^' || part.contains('\\') || part.contains("[:")) return false;
   std::set<char> letters;
-  return std::ranges::any_of(part, [&](unsigned char c) { return std::isalpha(c) != 0 && !letters.insert(c).second; });
+  const auto is_repeated = [&](char letter) { return std::isalpha(letter) != 0 && !letters.insert(letter).second; };
+  if (std::ranges::any_of(part, is_repeated)) return true;
+  static const LazyRE2 kRange = {.pattern_ = "[0-9]-[0-9]|a-[a-z]|A-[A-Z]"};
+  static const LazyRE2 kRun = {.pattern_ = "[[:alpha:]][[:alnum:]]|[0-9][[:alpha:]]"};
+  const auto has_both_cases = [&](char letter) { return letters.contains(static_cast<char>(letter ^ ' ')); };
+  return part.ends_with(']') && !RE2::PartialMatch(part, *kRange) && RE2::PartialMatch(part, *kRun) &&
+         !std::ranges::all_of(letters, has_both_cases);
 }
 
 // Of the letters outside ASCII that it names, how many satisfy it as a whole line.
@@ -58,7 +65,7 @@ std::string_view FlawOf(const std::string& pattern) {
   if (RE2::PartialMatch("", compiled)) return "is satisfied by an empty line";
   if (IsSatisfiedBySet(compiled)) return "is satisfied by any one letter of a set";
   if (RE2::PartialMatch(" ", compiled)) return "is satisfied by a blank line";
-  if (std::ranges::any_of(PartsOf(pattern), IsWordInBrackets)) return "has brackets, which mean any one letter in them";
+  if (std::ranges::any_of(PartsOf(pattern), IsWordInBrackets)) return "has brackets, which mean any one letter in them, as (x|z) does";
   return "";
 }
 

@@ -8,7 +8,7 @@
 namespace tine {
 
 // As CheckPattern. It is also kBadInput, with the spelling that was meant, if an empty line or any one letter of a set
-// satisfies it, or if it has a word in brackets that names a letter twice. The empty expression stands for none.
+// satisfies it, or if it has a word in brackets. The empty expression stands for none.
 Result<> CheckPassPattern(const std::string& pattern);
 
 }  // namespace tine

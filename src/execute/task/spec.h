@@ -25,8 +25,9 @@ struct JobSpec {
   std::vector<std::string> user_folder;  // If it was started directly: the absolute paths of the current folder.
   std::map<std::string, std::string> environment;  // By --env.
   Bytes submitters_variables;                      // Only for warnings: see DigestNames.
+  Bytes submitters_files;  // From rules 16, likewise: a listed bench fails if it tries in vain to read one of these.
   TINE_FIELDS(program, arguments, inputs, seed)
-  TINE_ADDED_FIELDS(stack_bytes, tests, test_files, user_folder, environment, submitters_variables)
+  TINE_ADDED_FIELDS(stack_bytes, tests, test_files, user_folder, environment, submitters_variables, submitters_files)
   bool Valid() const { return stack_bytes > 0 && stack_bytes <= abi::kMostStackBytes && stack_bytes % abi::kMiB == 0; }
 
   // All that its tasks can read, besides the program.

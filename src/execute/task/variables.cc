@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <set>
 
 #include "base/hash.h"
@@ -18,6 +19,14 @@ Digest DigestOf(std::string_view name) {
   Digest digest;
   std::memcpy(digest.data(), HashValues("name of a variable", std::string(name)).bytes.data(), digest.size());
   return digest;
+}
+
+bool HasDigestOf(std::string_view name, ByteView digests) {
+  const Digest wanted = DigestOf(name);
+  for (; digests.size() >= wanted.size(); digests = digests.subspan(wanted.size())) {
+    if (std::ranges::equal(digests.first(wanted.size()), wanted)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -41,15 +50,18 @@ Bytes DigestNames(std::span<const std::string_view> names) {
 }
 
 std::optional<std::string> DescribeWithheldVariable(std::string_view name, ByteView digests) {
-  const Digest wanted = DigestOf(name);
-  for (; digests.size() >= wanted.size(); digests = digests.subspan(wanted.size())) {
-    if (!std::ranges::equal(digests.first(wanted.size()), wanted)) continue;
-    return fmt::format(
-        "it asked for the variable {0}, which only the submitter had; give it with `tine run --env "
-        "{0}=VALUE`, or with env in a list",
-        name.substr(0, 128));
-  }
-  return std::nullopt;
+  if (!HasDigestOf(name, digests)) return std::nullopt;
+  return fmt::format(
+      "it asked for the variable {0}, which only the submitter had; give it with `tine run --env "
+      "{0}=VALUE`, or with env in a list",
+      name.substr(0, 128));
+}
+
+std::optional<std::string> DescribeForgottenFile(std::string_view path, ByteView digests) {
+  const std::filesystem::path name = (std::filesystem::path(path) / "").lexically_normal().parent_path();
+  if (!HasDigestOf(name.native(), digests)) return std::nullopt;
+  return fmt::format("it tried to read {}, which a plain run would have found; give it that in `files`",
+                     name.native().substr(0, 256));
 }
 
 }  // namespace tine

@@ -22,5 +22,7 @@ Result<> CheckRulesHaveVariables(std::uint64_t rules_version);
 Bytes DigestNames(std::span<const std::string_view> names);
 // The warning for a variable that a task has asked for in vain. Nothing, unless `digests` has it.
 std::optional<std::string> DescribeWithheldVariable(std::string_view name, ByteView digests);
+// Likewise, why a bench fails that has tried in vain to read that path.
+std::optional<std::string> DescribeForgottenFile(std::string_view path, ByteView digests);
 
 }  // namespace tine

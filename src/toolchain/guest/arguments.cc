@@ -147,9 +147,12 @@ void ReplaceInArgv() {
   }
 }
 
+// The program's own code has it. A plusarg is more likely the simulator's, and only on its way past.
+void NoteTaken(std::string_view argument) { argument.starts_with('+') ? NoteMaybeRead(argument) : NoteRead(argument); }
+
 void NoteReadOfAll(const char* reader) {
   if (phase == Phase::kBoot) state->reader_of_all = reader;
-  if (reports_reads) std::ranges::for_each(state->own, NoteRead);
+  if (reports_reads) std::ranges::for_each(state->own, NoteTaken);
 }
 
 // Whether the program's value must be replaced.
@@ -220,7 +223,7 @@ char** __tine_on_argv(char** argv, ArgumentUse use) {
 void __tine_on_digits_of_argument(const char* part) {
   if (!reports_reads || part == nullptr || !std::string_view(part).contains(NumberText(ThisTest().seed))) return;
   for (const PrivateString& argument : state->own) {
-    if (argument.ends_with(part)) NoteRead(argument);
+    if (argument.ends_with(part)) NoteTaken(argument);
   }
 }
 
@@ -252,7 +255,7 @@ void __tine_on_plusarg(const char* prefix) {
   if (phase == Phase::kBoot && !state->prefixes.contains(prefix)) state->prefixes.emplace(prefix);
   if (!reports_reads) return;
   const auto first = std::ranges::find_if(state->own, [&](std::string_view text) { return IsPlusarg(text, prefix); });
-  if (first != state->own.end()) NoteRead(*first);
+  first != state->own.end() ? NoteRead(*first) : NoteMissedPlusarg(prefix);
 }
 
 // The bench has asked Verilator for it.

@@ -71,7 +71,7 @@ bool BootHadItsSeed() { return in_boot.used_verilators_seed || BootAskedForVeril
 
 // After a boot that drew, a seed counts only if it reached a generator.
 bool HaveSeedsRunAlike(const RandomnessUsed& in_test) {
-  return (in_boot.drew || in_boot.fixed_engine) && !in_test.drew && !(in_test.seeded_engine && in_test.read_seed);
+  return (in_boot.drew || in_boot.fixed_engine) && !in_test.drew && !(in_test.seeded_engine && (in_test.read_seed || in_test.may_have_read_seed));
 }
 
 void Branch() {
@@ -133,8 +133,12 @@ void BeforePassing() {
   }
   if (HasSeedArrived(in_test)) return;
   if (IsOnlyRepeated(in_test)) {
-    Warn("its seeds only repeat one and the same run, since no argument or variable has {seed}",
+    Warn(in_test.gave_verilator_its_seed
+             ? "its seeds only repeat one and the same run, since it drew no number from Verilator"
+             : "its seeds only repeat one and the same run, since no argument or variable has {seed}",
          abi::Warn::Kind::kRepeat);
+  } else if (in_test.missed_seed) {
+    FailTask(PrivateString(kSeedsRanAlike).append("\nit asked for +").append(MissedPlusarg()) + ", which none of its arguments has");
   } else {
     FailTask(
         PrivateString(kSeedsRanAlike) +
@@ -148,7 +152,8 @@ void BeforeStopping() {
   PassNamesOn();
   if (ThisTest().has_other_seeds == 0) return;
   const RandomnessUsed in_test = TakeRandomnessUsed();
-  if ((in_test.gave_unknown_seed && BootHadItsSeed()) || HaveSeedsRunAlike(in_test) || !HasSeedArrived(in_test)) {
+  if ((in_test.gave_unknown_seed && BootHadItsSeed()) || HaveSeedsRunAlike(in_test) ||
+      !(HasSeedArrived(in_test) || (in_test.gave_verilator_its_seed && IsOnlyRepeated(in_test)))) {
     Warn(kSeedsRanAlike, abi::Warn::Kind::kSeeds);
   }
 }

@@ -43,6 +43,7 @@ constinit std::uint64_t last_to_add_use = 0;  // The identity of that task.
 constinit bool watches_seeds = false;
 constinit bool mixes_later_seeds = false;
 constinit Lazy<PrivateSet<PrivateString>> seeded_texts;  // See abi::Call::kSeededTexts.
+constinit Lazy<PrivateString> missed_plusarg;
 constinit std::optional<std::uint32_t> last_own_draw;    // Of those that depend on the test's seed.
 
 struct CLibrary {
@@ -62,7 +63,11 @@ bool UsedAnyGenerator(const RandomnessUsed& in_test) {
   return in_test.drew_anything || in_test.fixed_engine || in_test.seeded_engine;
 }
 
-bool HasReadSeed() { return used && used->read_seed; }
+bool HasReadSeed() { return used && (used->read_seed || used->may_have_read_seed); }
+
+void NoteValueOfSeed(std::uint32_t seed) {
+  if (used && seed == ThisTest().seed) Note(&RandomnessUsed::used_seeds_value);
+}
 
 // Whether the list made it of the test's seed. Verilator reads it as a decimal number.
 bool IsVerilatorsOwn(int seed) {
@@ -117,6 +122,7 @@ bool IsOwn(std::uint32_t seed) { return seed == ThisTest().seed || seed == last_
 // Returns whether the draws that follow count.
 bool NoteSeedOfCLibrary(std::uint32_t seed) {
   const bool is_literal = std::exchange(c_library.next_seed_is_literal, false);
+  if (!is_literal) NoteValueOfSeed(seed);
   if (!watches_seeds) return true;
   if (is_literal) return false;
   if (IsOwn(seed)) return true;
@@ -159,15 +165,30 @@ void NoteRead(std::string_view text) {
   if (seeded_texts.made() && seeded_texts->contains(text)) Note(&RandomnessUsed::read_seed);
 }
 
+void NoteMaybeRead(std::string_view text) {
+  if (seeded_texts.made() && seeded_texts->contains(text)) Note(&RandomnessUsed::may_have_read_seed);
+}
+
+void NoteMissedPlusarg(std::string_view prefix) {
+  const auto is_alike = [](char one, char lower) { return (one | ' ') == lower; };
+  if (!prefix.starts_with("verilator+") && std::ranges::search(prefix, std::string_view("seed"), is_alike)) {
+    Note(&RandomnessUsed::missed_seed);
+    if (task.is_root()) *missed_plusarg = prefix;
+  }
+}
+
+std::string_view MissedPlusarg() { return missed_plusarg.made() ? std::string_view(*missed_plusarg) : "seed"; }
+
 bool HasSeedArrived(const RandomnessUsed& in_test) {
   if (in_test.read_seed || in_test.drew_by_seed) return true;
   if (watches_seeds && (in_test.drew || in_test.used_verilators_seed)) return true;
-  // A bench with no random numbers has taken the seed, and needs none.
-  return in_test.gave_verilator_its_seed && !UsedAnyGenerator(in_test);
+  // One that asked for a seed in vain has fallen back on its default, unless it is seen to have found the test's.
+  return in_test.may_have_read_seed && (!in_test.missed_seed || in_test.used_seeds_value);
 }
 
 bool IsOnlyRepeated(const RandomnessUsed& in_test) {
-  return seeded_texts->empty() && !HasEvaluated() && !UsedAnyGenerator(in_test);
+  if (UsedAnyGenerator(in_test) || in_test.missed_seed) return false;
+  return in_test.gave_verilator_its_seed || (seeded_texts->empty() && !HasEvaluated());
 }
 
 void NoteSeedOfRandom(unsigned seed, const void* words) {
@@ -188,7 +209,8 @@ std::optional<RandomnessUsed> RandomnessForParent() { return last_to_add_use == 
 void AdoptRandomness(const RandomnessUsed& childs) {
   for (const auto use : {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine,
                          &RandomnessUsed::gave_unknown_seed, &RandomnessUsed::read_seed, &RandomnessUsed::drew_by_seed,
-                         &RandomnessUsed::gave_verilator_its_seed, &RandomnessUsed::drew_anything}) {
+                         &RandomnessUsed::gave_verilator_its_seed, &RandomnessUsed::drew_anything,
+ &RandomnessUsed::may_have_read_seed, &RandomnessUsed::used_seeds_value, &RandomnessUsed::missed_seed}) {
     if (childs.*use) Note(use);
   }
 }
@@ -207,6 +229,7 @@ void Reseed(std::uint64_t seed) {
 
 // A simulator that starts in this task, or has only the one generator, draws what a plain build does.
 extern "C" void __tine_on_rand_seed(int seed) {
+  if (!IsVerilatorsOwn(seed)) NoteValueOfSeed(seed);
   if (IsVerilatorsOwn(seed)) {
     Note(&__tine_sees_seed_taken != nullptr ? &RandomnessUsed::gave_verilator_its_seed : &RandomnessUsed::drew_by_seed);
   }
@@ -255,10 +278,14 @@ extern "C" void __tine_on_fixed_engine() { Note(&RandomnessUsed::fixed_engine); 
 
 extern "C" void __tine_on_seeded_engine() { Note(&RandomnessUsed::seeded_engine); }
 
-extern "C" void __tine_on_engines_seed(std::uint32_t seed) { NoteSeedOfEngine(IsOwn(seed)); }
+extern "C" void __tine_on_engines_seed(std::uint32_t seed) {
+  NoteValueOfSeed(seed);
+  NoteSeedOfEngine(IsOwn(seed));
+}
 
 // A std::seed_seq has this one member.
 extern "C" void __tine_on_seed_sequence(const std::vector<std::uint32_t>& seeds) {
+  std::ranges::for_each(seeds, NoteValueOfSeed);
   NoteSeedOfEngine(watches_seeds && std::ranges::any_of(seeds, IsOwn));
 }
 

@@ -27,6 +27,12 @@ void WatchSeed(bool follows_boot);
 void MixLaterSeeds();
 // The program has read this argument, or this NAME=VALUE.
 void NoteRead(std::string_view text);
+// It has had this one in its hands, and may or may not have read it.
+void NoteMaybeRead(std::string_view text);
+// It has asked for this plusarg, and has none.
+void NoteMissedPlusarg(std::string_view prefix);
+// The last such that has "seed" in its name, if it was this task that asked.
+std::string_view MissedPlusarg();
 // `random` is about to be seeded, with these words as its state.
 void NoteSeedOfRandom(unsigned seed, const void* words);
 
@@ -41,14 +47,18 @@ struct alignas(8) RandomnessUsed {
   bool drew_by_seed = false;          // Entropy, or from Verilator while that had the test's seed.
   bool gave_verilator_its_seed = false;
   bool drew_anything = false;        // Whether it counts or not.
-  std::array<bool, 6> padding = {};  // It goes into a will.
+  bool may_have_read_seed = false;   // See NoteMaybeRead.
+  bool used_seeds_value = false;     // It gave that very number to a generator.
+  bool missed_seed = false;          // It asked in vain for a plusarg with "seed" in its name.
+  std::array<bool, 3> padding = {};  // It goes into a will.
 };
 // Call the first before any draw, or straight after reseeding.
 void NoteRandomnessFromNow();
 RandomnessUsed TakeRandomnessUsed();
 // Whether, by all that, the test's seed has reached it. See journal/what-reaches-a-test.md.
 bool HasSeedArrived(const RandomnessUsed& in_test);
-// It simulated no model, drew no number and was offered no seed, so its `seeds` are just a count of copies.
+// For one whose seed has not arrived: its `seeds` are just a count of copies. Either it drew no number from the
+// Verilator that had its seed; or it simulated no model, drew no number and was offered no seed.
 bool IsOnlyRepeated(const RandomnessUsed& in_test);
 // In a child that is ending: nothing, unless it has added to what it inherited. And then in its parent.
 std::optional<RandomnessUsed> RandomnessForParent();

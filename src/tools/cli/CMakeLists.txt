@@ -28,6 +28,7 @@ add_executable(tine
   job_commands.cc
   json_log.cc
   labels.cc list_waivers.cc
+  left_behind.cc
   list_choice.cc
   list_command.cc
   list_compiler.cc
@@ -48,6 +49,7 @@ add_executable(tine
   replay_command.cc
   rerun_command.cc
   saved_run_commands.cc
+  script_arguments.cc
   signal_commands.cc
   stepper.cc
   test_follower.cc

@@ -11,6 +11,7 @@
 #include "cluster/catalog/job_parts.h"
 #include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
+#include "execute/task/plusargs.h"
 #include "net/deadline.h"
 #include "runs/run/log_by_name.h"
 #include "runs/run/replay_name.h"
@@ -18,6 +19,7 @@
 #include "tools/cli/baseline.h"
 #include "tools/cli/environment_flag.h"
 #include "tools/cli/labels.h"
+#include "tools/cli/left_behind.h"
 #include "tools/cli/list_kinds.h"
 #include "tools/cli/list_waivers.h"
 #include "tools/cli/named_paths.h"
@@ -69,9 +71,15 @@ std::uint64_t FreshSeed() {
   return std::uniform_int_distribution<std::uint64_t>(0, (1ULL << 53) - 1)(entropy);
 }
 
+// As `tine rerun` adds them. Whoever gives them all again needs none twice.
+std::vector<std::string> WithEarlier(const std::vector<std::string>& earlier, std::vector<std::string> given) {
+  const auto is_given = [&](const std::string& argument) { return std::ranges::count(given, argument) > 0; };
+  return std::ranges::all_of(earlier, is_given) ? std::move(given) : JoinArguments({}, earlier, given);
+}
+
 void TakeDefaults(const KeptTests& kept, const JobFlags& flags, JobSpec& job) {
   if (!flags.seed) job.seed = kept.run_seed;
-  if (job.arguments.empty()) job.arguments = kept.arguments;
+  job.arguments = WithEarlier(kept.arguments, std::move(job.arguments));
   job.environment.insert(kept.environment.begin(), kept.environment.end());
 }
 
@@ -138,6 +146,13 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   return job;
 }
 
+JobFlags RefusalOf(const JobFlags& flags, const Error& error) {
+  return {.program = EmptyBenchPath(),
+          .arguments = {error.message},
+          .name = (flags.name.empty() ? DefaultNameOf(flags) : flags.name) + " (refused)",
+          .night = flags.night};
+}
+
 Result<> Job::Store(RunService& service, bool attended) {
   if (!attended && !spec_.live_names.empty()) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
@@ -169,7 +184,7 @@ Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
 Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
   const bool is_named = !flags.program.empty();
   if (!is_named && !list) return Fail(ErrorKind::kBadInput, "name a PROGRAM, or give --tests a list of commands");
-  if (list) TRY(CheckFitsCommandLine(*list, is_named, !flags.arguments.empty()));
+  if (list) TRY(CheckFitsCommandLine(*list, is_named, !spec_.job.arguments.empty()));
   const fs::path path = is_named ? flags.program : EmptyBenchPath();
   TRY(CheckCouldBeProgram(path));
   spec_.job.program = TRY(AddFile(path));
@@ -194,6 +209,9 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   for (const std::string& tag : flags.tags) words.push_back("--tag " + tag);
   if (choice.seed_multiplier < 1) words.push_back(fmt::format("--seed-multiplier {}", choice.seed_multiplier));
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
+
+  spec_.job.submitters_files = DigestFilesInReach(file, spec_.job);
+  warnings_ = DescribeWithheldVariables(file, spec_.job.environment);
 
   // --env covers the top's, and a test's own covers both.
   for (ListFile::Section& top : file.tops) {
@@ -221,6 +239,7 @@ Result<> Job::Repeat(RunService& saved_runs, const Manifest& other) {
   spec_.job.inputs = std::move(given.inputs);
   spec_.job.tests.reset();
   spec_.job.test_files.clear();
+  spec_.job.submitters_files.clear();
   if (!other.spec.job.tests) return {};
   const TestList list = TRY(ReadTestList(other.spec.job, *TRY(saved_runs.OpenBlobs(other))));
   for (const ListedTest& test : list.tests) repeated_seeds_[test.name] = test.seed;
@@ -242,7 +261,7 @@ Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, cons
                 flags.input_log ? "--input-log" : "--seed");
   }
   const JobSpec earlier = TRY(saved_runs.JobOf(other));
-  if (spec_.job.arguments.empty()) spec_.job.arguments = earlier.arguments;
+  spec_.job.arguments = WithEarlier(earlier.arguments, std::move(spec_.job.arguments));
   spec_.job.environment.insert(earlier.environment.begin(), earlier.environment.end());
   // A folder that is given again may have lost files in the fix.
   const std::vector<std::string> given = TRY(NamesOfInputs(flags.inputs));

@@ -44,6 +44,9 @@ struct JobFlags {
 // This account's, for RunSpec::user.
 std::string UserName();
 
+// A job that only fails with that error, to stand in its night for one that was refused.
+JobFlags RefusalOf(const JobFlags& flags, const Error& error);
+
 // A job whose flags and files have been checked.
 class Job {
  public:
@@ -54,6 +57,7 @@ class Job {
   const RunSpec& spec() const { return spec_; }
   // Every file of the user's that the job is made from, or reads as it runs.
   const std::vector<std::filesystem::path>& source_paths() const { return source_paths_; }
+  const std::vector<std::string>& warnings() const { return warnings_; }
 
   // Stores what `service` lacks. There is no run yet, so the process may end at any point of this.
   Result<> Store(RunService& service, bool attended);
@@ -75,6 +79,7 @@ class Job {
   LocalFiles user_files_;
   std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;
+  std::vector<std::string> warnings_;
   std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.
   std::optional<TestList> given_logs_list_;
   std::map<std::string, std::uint32_t> repeated_seeds_;  // By the test's name.

@@ -85,11 +85,30 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
   return cluster->Keep(std::move(manifest));
 }
 
+Result<RunId> SubmitRefusal(const JobFlags& flags, const Error& error, RunService& service) {
+  Job refusal = TRY(Job::Prepare(RefusalOf(flags, error), service));
+  TRY(refusal.Store(service, /*attended=*/false));
+  return refusal.Submit(service);
+}
+
+// A night's script may not look at the exit code, and its night must not be green without this job.
+Result<Job> Prepare(const Flags& flags, RunService& service) {
+  Result<Job> job = Job::Prepare(flags.job, service);
+  if (job) {
+    WarnIfToolsCannotStart(flags.job.program, flags.cluster);
+    for (const std::string& warning : job->warnings()) Console().Say("tine: warning: " + OneLine(warning));
+  } else if (!flags.job.night.empty() && job.error().kind != ErrorKind::kUnavailable) {
+    if (const Result<RunId> run = SubmitRefusal(flags.job, job.error(), service)) {
+      job.error().message += fmt::format("\nthe night has that as a run that fails, until `tine rm {}`", ToString(*run));
+    }
+  }
+  return job;
+}
+
 Result<ExitCode> Run(const Flags& flags) {
   TRY(DiscardEarlierReports(flags.destinations, flags.job));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
-  Job job = TRY(Job::Prepare(flags.job, *service));
-  WarnIfToolsCannotStart(flags.job.program, flags.cluster);
+  Job job = TRY(Prepare(flags, *service));
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
   TRY(PrepareDestinations(destinations));
@@ -109,8 +128,7 @@ Result<ExitCode> Run(const Flags& flags) {
 
 Result<ExitCode> Submit(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
-  Job job = TRY(Job::Prepare(flags.job, *service));
-  WarnIfToolsCannotStart(flags.job.program, flags.cluster);
+  Job job = TRY(Prepare(flags, *service));
   TRY(job.Store(*service, /*attended=*/false));
   const RunId run = TRY(job.Submit(*service));
   Console console;

@@ -260,12 +260,13 @@ class Reader {
   explicit Reader(ListFile& file) : file_(file) {}
 
   Result<> ReadAll() {
-    const File* list = TRY(Open(file_.path, "check --tests"));
+    File* list = TRY(Open(file_.path, "check --tests"));
     if (KeptTests::IsIn(list->toml)) {
       file_.kept = TRY(KeptTests::Read(list->toml, file_.path));
       const std::string remedy = "check 'from' in " + file_.path.native();
       list = TRY(Open(file_.path = file_.kept->from, remedy));
     }
+    TRY(OpenIncluded(*list));
     TRY(ReadWithTests(*list, ListFile::Section()));
     if (file_.tests.empty()) return ComplainOfTests(list->source.lines_before + 1);
     for (const File& each : files_) TRY(ReadWaivers(each.toml.root(), each.source.lines_before, file_));
@@ -279,7 +280,10 @@ class Reader {
     ListFile::Source source;
     TomlFile toml;
     const File* includer = nullptr;
+    std::vector<const File*> included;
+    bool brings_tests = false;  // Its own, or those of a file that it includes.
 
+    bool has_tests() const { return toml.root().contains("test"); }
     std::uint32_t LineOf(const auto& part) const { return source.lines_before + part.source().begin.line; }
   };
 
@@ -293,7 +297,7 @@ class Reader {
     return &opened;
   }
 
-  Result<const File*> Include(const ListFile::NamedPath& named, const File& includer) {
+  Result<File*> Include(const ListFile::NamedPath& named, const File& includer) {
     for (const File* above = &includer; above != nullptr; above = above->includer) {
       if (std::error_code ignored; !std::filesystem::equivalent(above->source.path, named.path, ignored)) continue;
       return file_.Complain(named.line, fmt::format("with this, {} includes itself", named.path.native()));
@@ -303,18 +307,44 @@ class Reader {
     return included;
   }
 
-  // The top of a file lies over `top`, and over those of the files that it includes which have no tests. It adds the
+  Result<> OpenIncluded(File& from) {
+    from.brings_tests = from.has_tests();
+    const toml::node* names = from.toml.root().get("include");
+    if (names == nullptr) return {};
+    const Value value(file_, from.source, *names, Examples().at("include"));
+    for (const ListFile::NamedPath& named : TRY(value.PathList(kMostFiles))) {
+      File* included = TRY(Include(named, from));
+      TRY(OpenIncluded(*included));
+      from.included.push_back(included);
+      from.brings_tests |= included->brings_tests;
+    }
+    return CheckWhoseKeys(from, from.LineOf(*names));
+  }
+
+  // A file that has keys, and only others' tests, is a list. Beside other tests, it may be meant as their defaults too.
+  Result<> CheckWhoseKeys(const File& from, std::uint32_t line) const {
+    const auto is_key = [](const auto& entry) { return entry.first != "include" && entry.first != "waive"; };
+    const auto is_both = [&](const File* file) {
+      return file->brings_tests && !file->has_tests() && std::any_of(file->toml.root().begin(), file->toml.root().end(), is_key);
+    };
+    const auto both = std::ranges::find_if(from.included, is_both);
+    const auto has_sections = [](const File* file) { return file->toml.root()["test"].is_array_of_tables(); };
+    if (both == from.included.end()) return {};
+    if (!has_sections(&from) && std::ranges::none_of(from.included, has_sections)) return {};
+    return file_.Complain(
+        line, fmt::format("{} has keys, and only the tests that it includes, so are those keys for this file's other "
+                          "tests too? If so, include its tests here, and not there; if not, add the line test = [] to it",
+                          (*both)->source.path.native()));
+  }
+
+  // The top of a file lies over `top`, and over those of the files that it includes which bring no tests. It adds the
   // others to `lists`.
   Result<ListFile::Section> ReadTop(const File& from, ListFile::Section top, std::vector<const File*>& lists) {
-    if (const toml::node* names = from.toml.root().get("include")) {
-      const Value value(file_, from.source, *names, Examples().at("include"));
-      for (const ListFile::NamedPath& named : TRY(value.PathList(kMostFiles))) {
-        const File* included = TRY(Include(named, from));
-        if (included->toml.root().contains("test")) {
-          lists.push_back(included);
-        } else {
-          top = TRY(ReadTop(*included, std::move(top), lists));
-        }
+    for (const File* included : from.included) {
+      if (included->brings_tests) {
+        lists.push_back(included);
+      } else {
+        top = TRY(ReadTop(*included, std::move(top), lists));
       }
     }
     ListFile::Section own = DefaultsFrom(top);
@@ -331,7 +361,7 @@ class Reader {
     for (const File* list : lists) TRY(ReadWithTests(*list, top));
 
     const toml::node* tests = from.toml.root().get("test");
-    if (tests == nullptr) return {};
+    if (tests == nullptr || (tests->is_array() && tests->as_array()->empty())) return {};
     if (!tests->is_array_of_tables()) return ComplainOfTests(from.LineOf(*tests));
     const ListFile::Section defaults = DefaultsFrom(top);
     if (file_.tests.empty()) file_.tests.reserve(tests->as_array()->size());

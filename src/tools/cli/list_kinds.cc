@@ -1,6 +1,7 @@
 #include "tools/cli/list_kinds.h"
 
 #include "base/quoted.h"
+#include "tools/cli/script_arguments.h"
 
 namespace tine {
 namespace {
@@ -78,28 +79,6 @@ Result<> RefuseKeysOfBenches(const ListFile& file, const Section& section, const
                                 Quoted(test.name)));
 }
 
-std::string_view LastLineOf(std::string_view script) {
-  script = script.substr(0, script.find_last_not_of(" \t\n") + 1);
-  return script.substr(script.rfind('\n') + 1);
-}
-
-bool MayEndInComment(std::string_view script) {
-  const std::string_view line = LastLineOf(script);
-  return line.starts_with('#') || line.contains(" #") || line.contains("\t#") || line.contains(";#");
-}
-
-// Whether its last line is a word that follows a <<.
-bool MayEndHereDocument(std::string_view script) {
-  const auto skip = [](std::string_view text, std::string_view letters) {
-    return text.substr(std::min(text.find_first_not_of(letters), text.size()));
-  };
-  const std::string_view word = skip(LastLineOf(script), "\t");
-  for (std::size_t at = script.find("<<"); at != std::string_view::npos; at = script.find("<<", at + 1)) {
-    if (skip(script.substr(at), "<- \t'\"\\").starts_with(word)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 Result<> CheckKindsOfKeys(const ListFile& file) {
@@ -128,19 +107,13 @@ Result<> CheckFitsCommandLine(const ListFile& file, bool has_program, bool has_a
     return Fail(ErrorKind::kBadInput, "{}: each test has a 'command', so no test would run the PROGRAM; leave it out",
                 file.path.native());
   }
+  std::set<std::string_view> checked;
   for (const Section& test : file.tests) {
     const bool gets_any = has_arguments || !file.TopOf(test).setup.arguments.empty() || !test.setup.arguments.empty();
-    if (!test.command.is_script || !gets_any) continue;
-    if (MayEndHereDocument(test.command.words.front())) {
-      return file.Complain(
-          test.line,
-          "this test's arguments would follow the last line of its 'command', which ends a "
-          R"(here-document; write that command as a function, with "$@" where they belong, and call it last)");
+    if (!test.command.is_script || !gets_any || !checked.insert(test.command.words.front()).second) continue;
+    if (const auto problem = DescribeLostArguments(test.command.words.front())) {
+      return file.Complain(test.line, *problem);
     }
-    if (!MayEndInComment(test.command.words.front())) continue;
-    return file.Complain(test.line,
-                         "this test's arguments would follow a # in the last line of its 'command', and a comment "
-                         "would hide them; move the # to an earlier line");
   }
   return {};
 }

@@ -127,6 +127,7 @@ std::string Describe(const Parting& parting, bool is_complete, std::uint64_t fro
 bool AreOneExecution(const Manifest& one, const Manifest& other) {
   JobSpec job = one.spec.job;
   job.submitters_variables = other.spec.job.submitters_variables;  // No task sees them.
+  job.submitters_files = other.spec.job.submitters_files;
   return Encode(job) == Encode(other.spec.job) && one.input_log == other.input_log;
 }
 

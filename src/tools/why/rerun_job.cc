@@ -289,6 +289,7 @@ Result<RunId> RerunJob::Submit(RunService& keeper, RunService& service, RunSpec 
 Hash RerunJob::Digest() const {
   JobSpec job = job_;
   job.submitters_variables.clear();
+  job.submitters_files.clear();
   std::optional<TestList> list = list_;
   for (TestSetup& each : list ? list->setups : std::span<TestSetup>()) {
     each.cost_seconds.reset();

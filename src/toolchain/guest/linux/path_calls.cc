@@ -24,6 +24,7 @@
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/terminals.h"
 #include "toolchain/guest/linux/user_folder.h"
+#include "toolchain/guest/tests.h"
 
 namespace tine::guest {
 namespace {
@@ -97,6 +98,10 @@ long OpenAt(int folder, const char* path, int flags, mode_t mode) {
   const std::string_view name(path, strnlen(path, PATH_MAX));
   if (std::ranges::none_of(kHostsFolders, [&](std::string_view top) { return name.starts_with(top); })) {
     WarnOfUnopened(name, static_cast<int>(-result));
+    const bool is_to_read = (flags & O_CREAT) == 0 && (flags & O_ACCMODE) != O_WRONLY;
+    if (result == -ENOENT && is_to_read && ThisTest().role != abi::Test::Role::kNone) {
+      Warn(name, abi::Warn::Kind::kUnread);
+    }
   }
   return result;
 }
