@@ -13,8 +13,9 @@ namespace {
 
 // Each escape, set, and other byte. A set has its count with it.
 std::vector<std::string> PartsOf(const std::string& pattern) {
-  static const LazyRE2 kPart = {.pattern_ = R"((?s)(\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\][+*{]?|.))",
-                                .options_ = RE2::Latin1};
+  static const LazyRE2 kPart = {
+      .pattern_ = R"((?s)(\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\][+*{]?|.))",
+      .options_ = RE2::Latin1};
   std::vector<std::string> parts;
   re2::StringPiece rest(pattern);
   for (std::string part; RE2::Consume(&rest, *kPart, &part);) parts.push_back(part);
@@ -65,7 +66,8 @@ std::string_view FlawOf(const std::string& pattern) {
   if (RE2::PartialMatch("", compiled)) return "is satisfied by an empty line";
   if (IsSatisfiedBySet(compiled)) return "is satisfied by any one letter of a set";
   if (RE2::PartialMatch(" ", compiled)) return "is satisfied by a blank line";
-  if (std::ranges::any_of(PartsOf(pattern), IsWordInBrackets)) return "has brackets, which mean any one letter in them, as (x|z) does";
+  if (std::ranges::any_of(PartsOf(pattern), IsWordInBrackets))
+    return "has brackets, which mean any one letter in them, as (x|z) does";
   return "";
 }
 

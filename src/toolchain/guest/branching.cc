@@ -71,7 +71,8 @@ bool BootHadItsSeed() { return in_boot.used_verilators_seed || BootAskedForVeril
 
 // After a boot that drew, a seed counts only if it reached a generator.
 bool HaveSeedsRunAlike(const RandomnessUsed& in_test) {
-  return (in_boot.drew || in_boot.fixed_engine) && !in_test.drew && !(in_test.seeded_engine && (in_test.read_seed || in_test.may_have_read_seed));
+  return (in_boot.drew || in_boot.fixed_engine) && !in_test.drew &&
+         !(in_test.seeded_engine && (in_test.read_seed || in_test.may_have_read_seed));
 }
 
 void Branch() {
@@ -138,7 +139,8 @@ void BeforePassing() {
              : "its seeds only repeat one and the same run, since no argument or variable has {seed}",
          abi::Warn::Kind::kRepeat);
   } else if (in_test.missed_seed) {
-    FailTask(PrivateString(kSeedsRanAlike).append("\nit asked for +").append(MissedPlusarg()) + ", which none of its arguments has");
+    FailTask(PrivateString(kSeedsRanAlike).append("\nit asked for +").append(MissedPlusarg()) +
+             ", which none of its arguments has");
   } else {
     FailTask(
         PrivateString(kSeedsRanAlike) +

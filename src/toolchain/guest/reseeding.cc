@@ -44,7 +44,7 @@ constinit bool watches_seeds = false;
 constinit bool mixes_later_seeds = false;
 constinit Lazy<PrivateSet<PrivateString>> seeded_texts;  // See abi::Call::kSeededTexts.
 constinit Lazy<PrivateString> missed_plusarg;
-constinit std::optional<std::uint32_t> last_own_draw;    // Of those that depend on the test's seed.
+constinit std::optional<std::uint32_t> last_own_draw;  // Of those that depend on the test's seed.
 
 struct CLibrary {
   // Whether a draw from each generator counts. In a test, that is if its state depends on the test's seed.
@@ -207,10 +207,11 @@ RandomnessUsed TakeRandomnessUsed() { return std::exchange(used, std::nullopt).v
 std::optional<RandomnessUsed> RandomnessForParent() { return last_to_add_use == task.identity ? used : std::nullopt; }
 
 void AdoptRandomness(const RandomnessUsed& childs) {
-  for (const auto use : {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine,
-                         &RandomnessUsed::gave_unknown_seed, &RandomnessUsed::read_seed, &RandomnessUsed::drew_by_seed,
-                         &RandomnessUsed::gave_verilator_its_seed, &RandomnessUsed::drew_anything,
- &RandomnessUsed::may_have_read_seed, &RandomnessUsed::used_seeds_value, &RandomnessUsed::missed_seed}) {
+  for (const auto use :
+       {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine,
+        &RandomnessUsed::gave_unknown_seed, &RandomnessUsed::read_seed, &RandomnessUsed::drew_by_seed,
+        &RandomnessUsed::gave_verilator_its_seed, &RandomnessUsed::drew_anything, &RandomnessUsed::may_have_read_seed,
+        &RandomnessUsed::used_seeds_value, &RandomnessUsed::missed_seed}) {
     if (childs.*use) Note(use);
   }
 }

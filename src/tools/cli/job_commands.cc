@@ -15,6 +15,7 @@
 #include "tools/cli/tool_warning.h"
 #include "tools/client/interruption.h"
 #include "tools/client/private_cluster.h"
+#include "tools/report/outcome_text.h"
 
 namespace tine {
 namespace {
@@ -99,7 +100,8 @@ Result<Job> Prepare(const Flags& flags, RunService& service) {
     for (const std::string& warning : job->warnings()) Console().Say("tine: warning: " + OneLine(warning));
   } else if (!flags.job.night.empty() && job.error().kind != ErrorKind::kUnavailable) {
     if (const Result<RunId> run = SubmitRefusal(flags.job, job.error(), service)) {
-      job.error().message += fmt::format("\nthe night has that as a run that fails, until `tine rm {}`", ToString(*run));
+      job.error().message +=
+          fmt::format("\nthe night has that as a run that fails, until `tine rm {}`", ToString(*run));
     }
   }
   return job;

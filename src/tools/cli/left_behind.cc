@@ -76,8 +76,9 @@ void NoteReads(std::string_view text, const std::string& place, std::map<std::st
 
 // A command has its own of these, or they only describe the submitter's session.
 bool IsOfSession(std::string_view name) {
-  static const LazyRE2 kName = {.pattern_ = "HOME|LANG|LANGUAGE|LC_.*|PATH|PWD|OLDPWD|TZ|USER|LOGNAME|HOSTNAME|SHELL|"
-                                            "SHLVL|TERM|TMPDIR|DISPLAY|_|MAKEFLAGS|MAKELEVEL|MFLAGS"};
+  static const LazyRE2 kName = {.pattern_ =
+                                    "HOME|LANG|LANGUAGE|LC_.*|PATH|PWD|OLDPWD|TZ|USER|LOGNAME|HOSTNAME|SHELL|"
+                                    "SHLVL|TERM|TMPDIR|DISPLAY|_|MAKEFLAGS|MAKELEVEL|MFLAGS"};
   return RE2::FullMatch(name, *kName);
 }
 
@@ -133,9 +134,10 @@ std::vector<std::string> DescribeWithheldVariables(const ListFile& file, const V
   for (const std::string& name : withheld) {
     if (name.starts_with("COCOTB_")) reads.try_emplace(name, "cocotb");
     if (!reads.contains(name)) continue;
-    warnings.push_back(fmt::format(
-        "{0} reads the variable {1}, which only your shell has; give it with --env {1}=\"${1}\", or with env in the list",
-        reads.at(name), name));
+    warnings.push_back(
+        fmt::format("{0} reads the variable {1}, which only your shell has; give it with --env {1}=\"${1}\", or with "
+                    "env in the list",
+                    reads.at(name), name));
   }
   return warnings;
 }

@@ -325,16 +325,18 @@ class Reader {
   Result<> CheckWhoseKeys(const File& from, std::uint32_t line) const {
     const auto is_key = [](const auto& entry) { return entry.first != "include" && entry.first != "waive"; };
     const auto is_both = [&](const File* file) {
-      return file->brings_tests && !file->has_tests() && std::any_of(file->toml.root().begin(), file->toml.root().end(), is_key);
+      return file->brings_tests && !file->has_tests() &&
+             std::any_of(file->toml.root().begin(), file->toml.root().end(), is_key);
     };
     const auto both = std::ranges::find_if(from.included, is_both);
     const auto has_sections = [](const File* file) { return file->toml.root()["test"].is_array_of_tables(); };
     if (both == from.included.end()) return {};
     if (!has_sections(&from) && std::ranges::none_of(from.included, has_sections)) return {};
     return file_.Complain(
-        line, fmt::format("{} has keys, and only the tests that it includes, so are those keys for this file's other "
-                          "tests too? If so, include its tests here, and not there; if not, add the line test = [] to it",
-                          (*both)->source.path.native()));
+        line,
+        fmt::format("{} has keys, and only the tests that it includes, so are those keys for this file's other "
+                    "tests too? If so, include its tests here, and not there; if not, add the line test = [] to it",
+                    (*both)->source.path.native()));
   }
 
   // The top of a file lies over `top`, and over those of the files that it includes which bring no tests. It adds the

@@ -39,10 +39,10 @@ struct SimpleCommand {
 
 // It knows quotes, comments and redirections, but takes a compound command's words as any others.
 std::vector<SimpleCommand> CommandsOf(std::string_view script) {
-  static const LazyRE2 kToken = {
-      .pattern_ = R"((?s)(?:[ \t]|\\\n|#[^\n]*)*(?:(&&|\|\||[|;&\n])|)"
-                  R"(((?:[<>]&|>\||\\.|'[^']*'|"(?:\\.|[^"\\])*"|`[^`]*`|\$\([^)]*\)|[^\s|;&])+)))",
-      .options_ = RE2::Latin1};
+  static const LazyRE2 kToken = {.pattern_ =
+                                     R"((?s)(?:[ \t]|\\\n|#[^\n]*)*(?:(&&|\|\||[|;&\n])|)"
+                                     R"(((?:[<>]&|>\||\\.|'[^']*'|"(?:\\.|[^"\\])*"|`[^`]*`|\$\([^)]*\)|[^\s|;&])+)))",
+                                 .options_ = RE2::Latin1};
   static const LazyRE2 kNoProgram = {.pattern_ = R"(\w+=|\d*[<>]|(?:exec|time|!)$)", .options_ = RE2::Latin1};
   std::vector<SimpleCommand> commands(1);
   re2::StringPiece rest(script);

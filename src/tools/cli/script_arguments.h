@@ -1,4 +1,5 @@
-// A test's arguments follow the last word of a `command` that is a script, which may not be where they were meant to go.
+// A test's arguments follow the last word of a `command` that is a script, which may not be where they were meant to
+// go.
 #pragma once
 
 #include <optional>

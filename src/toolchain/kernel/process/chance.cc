@@ -18,7 +18,8 @@ std::set<int>& Witnesses() {
 
 // A version may follow its name.
 bool IsInterpreter(std::string_view program) {
-  constexpr std::array<std::string_view, 8> kNames = {"python", "pypy", "perl", "ruby", "node", "nodejs", "java", "lua"};
+  constexpr std::array<std::string_view, 8> kNames = {"python", "pypy",   "perl", "ruby",
+                                                      "node",   "nodejs", "java", "lua"};
   return std::ranges::count(kNames, program.substr(0, program.find_first_of("0123456789"))) > 0 ||
          program.starts_with("platform-python");
 }

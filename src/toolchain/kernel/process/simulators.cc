@@ -139,7 +139,9 @@ void NoteLibrary(const Inode& library) {
   if (ValueIn(*process.environment, "LD_TRACE_LOADED_OBJECTS=")) return;  // That is `ldd`.
   std::optional<Nanoseconds>& began = State().running[process.id].began_cocotb;
   began = began.value_or(Now());
-  const auto is_set = [&](std::string_view start) { return !ValueIn(*process.environment, start).value_or("").empty(); };
+  const auto is_set = [&](std::string_view start) {
+    return !ValueIn(*process.environment, start).value_or("").empty();
+  };
   State().has_cocotb_seeded_itself |= !is_set("COCOTB_RANDOM_SEED=") && !is_set("RANDOM_SEED=") &&
                                       !ValueIn(*process.arguments, "+seed=") &&
                                       !ValueIn(*process.arguments, "+ntb_random_seed=");
