@@ -93,13 +93,20 @@ class Tree:
         included = [self.write(depth + 1, self.draw.random() < 0.5) for _ in range(self.draw.randrange(4 - depth))]
         tests = {f"t{self.count}_{number}": self.keys(folder) for number in range(self.draw.randrange(1, 3) * has_tests)}
         path = write_list(folder, tests, include=[os.path.relpath(file[0], folder) for file in included], **top)
+        # Beside other tests, a file that has keys and only others' tests must say that it is a list.
+        for other, keys, _, own in filter(self.brings_tests, included):
+            if keys and not own and (tests or any(file[3] for file in included)):
+                other.write_text(other.read_text() + "test = []\n")
         return path, top, included, tests
+
+    def brings_tests(self, file):
+        return bool(file[3]) or any(map(self.brings_tests, file[2]))
 
     def tops(self, file):
         """Its tops, lowest first, and the lists that it includes."""
         tops, lists = [], []
         for other in file[2]:
-            more_tops, more_lists = ([], [other]) if other[3] else self.tops(other)
+            more_tops, more_lists = ([], [other]) if self.brings_tests(other) else self.tops(other)
             tops, lists = tops + more_tops, lists + more_lists
         return tops + [file[1]], lists
 
