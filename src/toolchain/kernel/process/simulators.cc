@@ -161,7 +161,7 @@ void ReportSimulators(bool is_cut_short) {
   if ((launch().options & abi::command::kMayObject) == 0) return;
   if (!is_cut_short) {
     for (const auto& [id, simulator] : seen.running) {
-      if (simulator.began_cocotb) CheckCocotbsResults(*AllProcesses().at(id), *simulator.began_cocotb);
+      if (simulator.began_cocotb) CheckCocotbsResults(*AllProcesses()[id], *simulator.began_cocotb);
     }
     if (seen.has_run_icarus && !seen.plusargs.empty()) {
       Object(Text("vvp was given none of the test's plusargs, such as ", *seen.plusargs.begin(),
