@@ -1,33 +1,55 @@
 # Evidence for a pass
 
-**The problem.** Testers found nine ways in which a failing bench passed (W102 to W104). In each, Tine could not tell, and said `passed`.
+A test used to pass unless a known bad line was seen. About fifty bugs were false passes, and each fix added a pattern that followed one version of one tool. [W3107](bugs/W3107-a-simulator-fails-and-its-test-passes.md) and
+[W3109](bugs/W3109-one-simulation-passes-as-many-seeds.md) were the next. Only the options marked as chosen were built.
 
-## Errors
+## cocotb
 
-| Option | Verdict |
+| Who reads `results.xml` | |
 |---|---|
-| More forms of time stamp | `$timeformat` takes any suffix, and a bare `$stop` under an error limit prints no `%Error` |
-| Call `errorCount()` as the test ends | The context is usually destroyed by then, and there may be several |
-| Fail at the first error | The point of an error limit is to see the later ones |
-| **Follow the context's three setters, and judge at the end** | Chosen. They have the same names in 5.006 and 5.052, and a harness can still take an error back |
+| The judge, among the test's outputs | It cannot tell that cocotb began, since a quiet one prints nothing. pytest builds in `/tmp`, `outputs` may drop the file, a second simulation writes over it, and the list's folder may have an old one |
+| **The kernel, as each simulator's process ends** | Chosen. It has begun when it maps `libcocotbvpi_*` or `libcocotbvhpi_*` as code. The file is where that process's `COCOTB_RESULTS_FILE` says, and must be newer than that moment |
 
-UVM counts in SystemVerilog, so its errors are known only by their text. After other words a message must have UVM's form, since its summary says "demoted UVM_ERROR reports".
-`%Error:` counts anywhere. We first meant to spare it after a word and a space, as in a sentence, but that is just what `$write("step 3 ")` leaves.
+A run keeps its own kernel, so old runs replay to their verdicts with no check of versions. The kernel links no XML library, and needs none: Python escapes every bracket that is no tag's.
 
-## Seeds and a shared boot
+The three releases differ. 1.9 gives a failure a `message`, 2.0 an `error_type` and an `error_msg`, and 2.1 a `type`, with `<error>` for a test that could not start. 2.0 records a test that a filter left out as skipped, so "has a test" must mean one that was not.
+2.1 records an expected failure as skipped too, with the type `cocotb.xfail`, and that one did run.
 
-[The first design](branching.md) refused a test for which the boot would have gone otherwise, but exempted the seed. Every bug came through that exemption.
+## Icarus's `$stop`
 
-| Option | Verdict |
+Under `vvp -n`, Icarus 11 ends at `$stop` with the same text and status as at `$finish`.
+
+| Option | |
 |---|---|
-| Follow the boot's numbers to their uses | It needs a taint for every byte |
-| Refuse several seeds after any boot that drew | UVM always draws, and could never share a boot |
-| Compare the tests' outputs | A printed seed makes them differ |
-| **A draw is a read of `+verilator+seed+`** | Chosen. It removes the exemption. A list that means to share the boot's numbers says so, with a fixed seed, and then lone runs share them too |
+| Fail every `vvp -n` that has no `pass` | That is the commonest way to run Icarus, and most such tests are sound |
+| Fail it if its design has a `$stop` anywhere | Still fails each sound bench that would stop at a mismatch |
+| **Run it as `vvp -N`** | Chosen. That differs only in its status at `$stop`, when the test fails anyway. With a `pass` or an `expect` it is left alone, since benches that end with `$stop` followed the manual by giving one |
 
-A `main` that only looks for its own options must still be able to share a boot. So the pass follows `argv` through the file's variables and functions. `getopt`, a comparison with a constant, and a look at the
-first 16 bytes cannot reach a seed's digits. Any other load of an argument is reported as it happens, and an `argv` that escapes has been read whole.
+A simulator's status counts behind a pipe, but not if its stdout is a file. The manual has always told a script that expects a failure to send the text there.
 
-The generated benches ask for more than "seeds differ": the numbers of the plain build. So mixing now stops once Verilator's only generator has been given the test's seed.
+## Libraries
 
-**What is left.** If the boot drew nothing, and the test reads its seed and draws nothing that Tine sees, it passes: it may have an LFSR, as the real night's bench does. Such a test does just what it would alone.
+OSVVM, UVVM and SVUnit count their own errors, and let a bench say that it expects some. So an error of theirs waits for the report, and counts unless that says success. They are known by their text, since they are compiled into any simulator.
+Their forms were taken from their sources, and then provoked.
+
+RUNS
+
+## Seeds
+
+Python asks for entropy for its hash tables, again on `import random`, and again on `import multiprocessing`, the last just as a test's own `os.urandom` does. So no rule on a draw's size or flags can tell a driver's from a test's.
+
+| Option | |
+|---|---|
+| Refuse each command with several seeds and no `{seed}` | It refuses cocotb's default, a generator that reads `/dev/urandom`, and a test of races. All are sound, and the way round it, an unused variable, turns the check off |
+| **Count a draw only from a program that is no interpreter and starts no other, and none once Icarus or GHDL has run** | Chosen. cocotb counts by itself, when it takes its seed from the clock |
+
+For a bench, a plusarg that passed through the hands of `main` is now only weak evidence. It is enough, as before, unless the bench asked Verilator for a plusarg with `seed` in its name and found none.
+That is a guess from a name, but it can only fail a test, and the reason names the plusarg.
+
+## Forgotten files
+
+| Option | |
+|---|---|
+| Fail at every file that cannot be opened | Benches look for optional files as a matter of course |
+| Ask the submitter's host when the run has ended | The verdict would depend on who waits for it, and when |
+| **Keep digests of the names near the list with the job** | Chosen, as for variables. A replay has the same names |

@@ -39,7 +39,7 @@ Giving `+verilator+seed+` to `commandArgs` is not enough. The seed may go to a c
 So the pass reports the value that Verilator's generator really starts from. A bench that draws nothing at all is let through if Verilator was given the seed, since lists put
 `seeds` and that argument at the top for directed tests too.
 
-What is left passes as it did: a seed that is read and ignored, as by a `main` that copies all of `argv`; and a private generator with a fixed seed, beside a `+verilator+seed+` that nothing draws from.
+What is left passes as it did: a seed that is read and ignored, as by a `main` that copies all of `argv`; and a private generator with a fixed seed, beside a `+verilator+seed+` that nothing draws from. [A later design](evidence-for-a-pass.md#seeds) took up both.
 
 ### Seeds as a count of copies
 

@@ -13,4 +13,4 @@ limit on delta cycles, passed too.
 
 **Test:** `test_a_simulators_own_error_fails_each_seed_and_is_one_group` and `test_a_failure_that_cocotb_expects_passes` in `tests/linux_commands/test_flows.py`.
 
-**Cost:** A waiver for a cocotb test must match one more line. A simulation that exits with 0 in its midst, and says nothing, still needs `pass`. Only cocotb 2.0.1 was run.
+**Cost:** A waiver for a cocotb test must match one more line. For a simulation that exits with 0 in its midst, and says nothing, see [W3107](W3107-a-simulator-fails-and-its-test-passes.md). Only cocotb 2.0.1 was run.

@@ -22,5 +22,4 @@
 
 **Test:** `test_a_simulators_own_error_fails_each_seed_and_is_one_group` in `tests/linux_commands/test_flows.py`, and `test_other_simulators_errors_fail_a_command_that_exits_with_0` in `test_lists_of_commands.py`.
 
-**Cost:** A `pass` key is still needed where a simulator calls nothing an error: for Icarus's `$stop`, for cocotb with `COCOTB_LOG_LEVEL=ERROR`, and for a filter that leaves cocotb no test. It is also needed, or a `fail`, if a Verilog file's name has no
-extension, since Icarus's line then looks like `ERROR: localhost:8080: ...`. Only cocotb 2.0.1 was run.
+**Cost:** Where a simulator calls nothing an error, a `pass` key was still needed, until [W3107](W3107-a-simulator-fails-and-its-test-passes.md). Only cocotb 2.0.1 was run.

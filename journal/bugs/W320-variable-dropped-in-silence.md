@@ -12,4 +12,4 @@
 
 **Test:** `tests/semantics/test_variables.py`.
 
-**Cost:** four bytes in each job for each variable of its submitter's. A program that searches `environ` by itself gets no warning.
+**Cost:** four bytes in each job for each variable of its submitter's. A program that searches `environ` by itself gets no warning. For commands, see [W3110](W3110-a-test-runs-with-other-inputs.md).

@@ -12,4 +12,4 @@
 
 **Test:** `tests/semantics/test_plusargs.py`.
 
-**Cost:** a bench that collects every value of a plusarg of its own gets the winner's twice, if the top or the command line has that plusarg too.
+**Cost:** a bench that collects every value of a plusarg of its own gets the winner's twice, if the top or the command line has that plusarg too. That is open, in [W3110](W3110-a-test-runs-with-other-inputs.md).

@@ -12,4 +12,4 @@
 
 **Test:** `tests/commands/test_pass_patterns.py`.
 
-**Cost:** a list with such a `pass`, `"."` included, must be changed. `result.*[OK]` is still taken, since it may be meant.
+**Cost:** a list with such a `pass`, `"."` included, must be changed. `result.*[OK]` was still taken, until [W3108](W3108-a-pass-that-is-no-evidence.md).

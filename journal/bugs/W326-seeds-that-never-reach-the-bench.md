@@ -12,4 +12,4 @@
 
 **Test:** `tests/semantics/test_seeds_reach_the_bench.py`.
 
-**Cost:** a list that used `seeds` only to repeat a test of a model must name each copy. A seed that is read and then ignored still passes.
+**Cost:** a list that used `seeds` only to repeat a test of a model must name each copy. A seed that is read and then ignored is in [W3109](W3109-one-simulation-passes-as-many-seeds.md).

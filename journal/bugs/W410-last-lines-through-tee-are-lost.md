@@ -13,4 +13,4 @@ Waiting until the standard streams close, as some runners do, was rejected: a se
 
 **Test:** `test_text_that_other_processes_still_hold_at_the_end_is_judged` in `tests/linux_commands/test_kernel.py`.
 
-**Cost:** A process that is left running, and never waits, spends up to 125 million more ticks or a million more calls, which count towards `timeout` and `max_ticks`. That took half a second for `yes`, but may take over a minute for a loop that starts programs. What a process would print after a later sleep is still not seen.
+**Cost:** A process that is left running, and never waits, spends up to 125 million more ticks or a million more calls, which count towards `timeout` and `max_ticks`. That took half a second for `yes`, but may take over a minute for a loop that starts programs. [W3108](W3108-a-pass-that-is-no-evidence.md) has what this left, for a process that works or sleeps for longer.

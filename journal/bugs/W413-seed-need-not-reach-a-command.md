@@ -16,4 +16,4 @@ The first fix knew `vvp` and `ghdl` by name, and gave any other command only a w
 
 **Test:** `test_one_simulation_does_not_count_as_many_seeds` and `test_any_command_with_seeds_passes_only_if_its_seed_reached_it` in `tests/linux_commands/test_lists_of_commands.py`.
 
-**Cost:** As with a bench, Tine does not follow what a command does with a seed that reached it. Python and Perl ask for entropy as they start, to seed their hash tables, and that counts.
+**Cost:** As with a bench, Tine does not follow what a command does with a seed that reached it. That, and the entropy that Python and Perl ask for as they start, are in [W3109](W3109-one-simulation-passes-as-many-seeds.md).

@@ -12,4 +12,4 @@
 
 **Test:** `test_copies_of_one_run_are_not_counted_as_different_seeds` in `tests/semantics/test_seeds_reach_the_bench.py`.
 
-**Cost:** the copies' verdict is still `passed`, and the exit code 0. [The design](../what-reaches-a-test.md#seeds-as-a-count-of-copies) says why.
+**Cost:** the copies' verdict is still `passed`, and the exit code 0. [The design](../what-reaches-a-test.md#seeds-as-a-count-of-copies) says why. That is open, in [W3109](W3109-one-simulation-passes-as-many-seeds.md).
