@@ -151,6 +151,7 @@ def test_a_library_that_began_must_report_its_success(tine, folder, compile_prog
                                    ("counted", [failure], failure.split()[-1]), ("silent", [begins], "ended without"),
                                    ("then sound", [error, failure, begins, success], "sum is 3")]:
             cases[f"{library} {name}"] = "\n".join(lines), words
+    cases["SVUnit filtered"] = "INFO:  [0][__ts]: Registering Unit Test Case adder_ut\n" + LIBRARIES["SVUnit"][2], "a test that ran"
     cases["UVM silent"] = "UVM_INFO @ 0: reporter [RNTST] Running test sums...", "ended without"
     cases["UVM sound"] = cases["UVM silent"][0] + "\n--- UVM Report Summary ---\nUVM_ERROR :    0", None
     keys = {"bench": lambda text: {"args": [f"say={text}"]}}.get(part, lambda text: {part: ["sh", "-c", 'echo "$0"', text]})

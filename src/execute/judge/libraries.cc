@@ -14,7 +14,8 @@ constexpr std::size_t kMostBytesShown = 1000;
 class Form {
  public:
   explicit Form(const char* pattern) : pattern_(pattern, RE2::Latin1) {}
-  bool Fits(std::string_view line) const { return !pattern_.pattern().empty() && RE2::PartialMatch(line, pattern_); }
+  bool is_given() const { return !pattern_.pattern().empty(); }
+  bool Fits(std::string_view line) const { return is_given() && RE2::PartialMatch(line, pattern_); }
 
  private:
   RE2 pattern_;
@@ -26,6 +27,7 @@ struct Library {
   std::string_view clue;  // Each of its lines has it, and it is far quicker to look for.
   Form speaks;            // It is in use.
   Form starts;            // It says this once in each simulation.
+  Form works;             // If it has this, its report counts only after that: a filter may have left it no test.
   Form error;
   Form success;
   Form failure;
@@ -41,6 +43,7 @@ const auto& Libraries() {
        .clue = "%%",
        .speaks = Form(R"(%%[ \d.munpfs]*(?:Log +(?:ALWAYS|INFO|PASSED|DEBUG|FINAL)|Alert +WARNING)\b)"),
        .starts = Form(""),
+       .works = Form(""),
        .error = Form(R"(%%[ \d.munpfs]*Alert +(?:ERROR|FAILURE)\b)"),
        .success = Form(R"(%%[ \d.munpfs]*DONE +(?:PASSED|NOCHECKS|MANUALCHECKS)\b)"),
        .failure = Form(R"(%%[ \d.munpfs]*DONE +(?:FAILED|TIMEOUT|STOPLIMIT)\b)")},
@@ -49,15 +52,17 @@ const auto& Libraries() {
        .clue = "UVVM:",
        .speaks = Form(R"(UVVM: +ID_[A-Z_]+ )"),
        .starts = Form(""),
+       .works = Form(""),
        .error = Form(R"(UVVM: +\*\*\* +(?:TB_)?(?:ERROR|FAILURE) #\d+ +\*\*\*)"),
        .success = Form(R"(UVVM: +>> Simulation SUCCESS)"),
        .failure = Form(R"(UVVM: +>> Simulation FAILED)"),
        .lines_of_message = 2},
       {.name = "SVUnit",
-       .report = "PASSED from its test runner",
+       .report = "a test that ran, and PASSED from its runner",
        .clue = "]: ",
        .speaks = Form(R"(INFO:  \[[^\]]+\]\[[^\]]+\]: (?:Registering (?:Test Suite|Unit Test Case) |\S+::RUNNING$))"),
        .starts = Form(""),
+       .works = Form(R"(INFO:  \[[^\]]+\]\[[^\]]+\]: \S+::RUNNING)"),
        .error = Form(R"(ERROR: \[[^\]]+\]\[[^\]]+\]: fail\w*: )"),
        .success = Form(R"(INFO:  \[[^\]]+\]\[[^\]]+\]: PASSED \([1-9]\d* of \d+ suites passing\))"),
        .failure = Form(R"(INFO:  \[[^\]]+\]\[[^\]]+\]: (?:FAILED \(\d+|PASSED \(0) of \d+ suites passing\))")},
@@ -66,6 +71,7 @@ const auto& Libraries() {
        .clue = "UVM",
        .speaks = Form(""),
        .starts = Form(R"(UVM_INFO .*\[RNTST\] Running test)"),
+       .works = Form(""),
        .error = Form(""),
        .success = Form(R"(--- UVM Report Summary ---)"),
        .failure = Form("")},
@@ -100,7 +106,8 @@ void LibraryReports::SeeOf(std::size_t library, const Line& place, std::string_v
   State& state = states_[library];
   const auto here = [&] { return Line{place.file, place.number, place.end_offset, Squeezed(text)}; };
   const bool has_failed = forms.failure.Fits(text);
-  if (has_failed || forms.success.Fits(text)) {
+  state.has_worked = state.has_worked || !forms.works.is_given() || forms.works.Fits(text);
+  if (has_failed || (state.has_worked && forms.success.Fits(text))) {
     if (has_failed && state.pending.empty()) state.pending.push_back(here());
     if (has_failed) Settle(state);
     state.pending.clear();

@@ -34,6 +34,7 @@ class LibraryReports {
 
   struct State {
     bool has_spoken = false;
+    bool has_worked = false;
     bool has_reported = false;
     std::uint64_t starts = 0;  // In this file, as are the next two.
     std::uint64_t reports = 0;

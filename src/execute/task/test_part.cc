@@ -1,5 +1,8 @@
 #include "execute/task/test_part.h"
 
+#include <re2/re2.h>
+
+#include "execute/judge/compiled_pattern.h"
 #include "execute/judge/line_search.h"
 #include "execute/task/cancelled_test.h"
 #include "execute/task/coverage_report.h"
@@ -127,6 +130,12 @@ std::vector<std::string> TestPart::SeededTexts() const {
 
 bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
   if (kind == abi::Warn::Kind::kSeeds && !setup().excuse) return false;
+  if (kind == abi::Warn::Kind::kUnread) {
+    std::optional<std::string> words = DescribeForgottenFile(text, context_.job.submitters_files);
+    if (!words || (setup().excuse && RE2::PartialMatch(*words, *CompiledPattern(*setup().excuse)))) return false;
+    if (task_.is_root()) throw TaskFault{.reason = *std::move(words)};  // No test would hear of the boot's.
+    text = *std::move(words);
+  }
   if (kind != abi::Warn::Kind::kVariable) return transcriber_.AddWarning({task_, kind, std::move(text)});
   std::optional<std::string> words = DescribeWithheldVariable(text, context_.job.submitters_variables);
   return words && transcriber_.AddWarning({task_, kind, *std::move(words)});
