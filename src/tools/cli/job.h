@@ -35,6 +35,7 @@ struct JobFlags {
   std::optional<double> timeout_seconds;
   std::uint32_t most_failures = 0;
   bool verify = false;
+  bool is_gate = false;  // With --fail-on new.
   std::optional<std::uint64_t> trail_bytes;
   std::optional<std::uint64_t> stack_bytes;
   std::vector<std::filesystem::path> destinations;  // Of its files and reports. No command finds those.
@@ -76,6 +77,7 @@ class Job {
   Result<> TakeLogFrom(RunService& saved_runs, const std::string& run);
 
   RunSpec spec_;
+  std::uint64_t rules_version_ = 0;  // Its program's.
   LocalFiles user_files_;
   std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;
