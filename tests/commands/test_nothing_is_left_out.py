@@ -22,7 +22,7 @@ def test_a_rerun_of_the_failures_has_the_runs_arguments(tine, compile_program, t
     job = ["--tests", write_list(tmp_path, {"alu": []}), compile_program(SUBJECT)]
     night = tine.run(*job, "--", "exit=1").result["run"]
     assert tine("run", "--failed-in", night, *job).code == 1
-    assert tine("run", "--failed-in", night, *job, "--", "exit=0").code == 0
+    assert tine("run", "--failed-in", night, *job, "--", "say=more").code == 1
 
 
 def test_a_rerun_of_the_failures_is_refused_without_the_runs_inputs(tine, compile_program, tmp_path):

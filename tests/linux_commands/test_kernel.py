@@ -83,7 +83,8 @@ def test_text_that_other_processes_still_hold_at_the_end_is_judged(tine, folder)
     results = by_name(tine, ran.result["run"])
     assert {name: (results[name]["verdict"], ran.files[f"{name}/stdout.log"]) for name in tests} == {
         "error": ("failed", b"ERROR: tb.v:3: late\n"), "status": ("failed", b"words\n"),
-        "watchdog": ("passed", b"done\n"), "server": ("passed", b"done\n"), "spinner": ("passed", b"done\n")}
+        "watchdog": ("passed", b"done\n"), "server": ("passed", b"done\n"), "spinner": ("failed", b"done\n")}
+    assert "python3 was still at work" in results["spinner"]["reason"]
     assert "exit with status 3" in results["status"]["reason"]
 
 

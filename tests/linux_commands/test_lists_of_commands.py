@@ -119,7 +119,8 @@ def test_one_simulation_does_not_count_as_many_seeds(tine, folder):
         seeds = [f"{name}-{number}" for number in (1, 2, 3)]
         differ = len({text(ran, seed) for seed in seeds}) > 1
         assert differ == (name != "unseeded"), ran
-        assert all(told[seed]["verdict"] == "passed" if differ else "put {seed} in" in told[seed]["reason"] for seed in seeds)
+        is_named = name not in ("unseeded", "entropy")  # Nothing tells Python's draw from those with which it starts.
+        assert all(told[seed]["verdict"] == "passed" if is_named else "put {seed} in" in told[seed]["reason"] for seed in seeds)
 
 
 THREADS = """

@@ -5,5 +5,5 @@ tine_library(judge
 tine_test(judge SOURCES compiled_pattern_test.cc line_search_test.cc signature_test.cc)
 
 # What simulators print.
-target_sources(tine_judge PRIVATE evidence.cc other_simulators.cc simulator_error.cc)
+target_sources(tine_judge PRIVATE evidence.cc libraries.cc other_simulators.cc simulator_error.cc)
 target_sources(judge_test PRIVATE simulator_error_test.cc)

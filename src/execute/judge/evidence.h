@@ -1,7 +1,11 @@
-// A pass needs evidence: once a known simulator has begun, it must show its own success.
+// A pass needs evidence: once a known simulator has begun, it must show its own success. See
+// journal/evidence-for-a-pass.md.
 #pragma once
 
+#include <memory>
+
 #include "execute/judge/judged_part.h"
+#include "execute/judge/libraries.h"
 #include "execute/judge/line_search.h"
 
 namespace tine {
@@ -9,15 +13,25 @@ namespace tine {
 // For one part of a test.
 class Evidence {
  public:
-  explicit Evidence(const JudgedPart& part) : part_(part) {}
+  explicit Evidence(const JudgedPart& part);
 
   // Each line of its text and its logs.
   void See(const LineSearch::Seen& line);
-  // What is missing, or has failed, that `so_far` does not tell. Those are its errors, waived or not, and its ending.
-  Result<Findings> Demand(JudgedFiles& files, const Findings& so_far);
+  // What is missing, or has failed, that no error among those lines has told.
+  Findings Demand();
 
  private:
-  [[maybe_unused]] const JudgedPart& part_;
+  bool IsExcused(std::string_view text) const;
+  void SeeSimulators(const LineSearch::Seen& line);
+  void AddError(Finding error);
+
+  const JudgedPart& part_;
+  std::shared_ptr<const re2::RE2> excuse_;
+  LibraryReports libraries_;
+  std::vector<JudgedPart::Objection> untold_;
+  Findings errors_;
+  std::optional<Finding> doubtful_;  // It has the form of an error of Icarus's, and a later line will tell.
+  std::uint64_t line_after_error_ = 0;
 };
 
 }  // namespace tine

@@ -56,7 +56,7 @@ class PartJudge {
     JudgeCount();
     TRY(JudgeResults());
     if (!part_.are_lines_judged) {
-      for (Finding& finding : TRY(evidence_.Demand(files_, list_.findings()))) list_.Add(std::move(finding));
+      for (Finding& finding : evidence_.Demand()) list_.Add(std::move(finding));
     }
     const auto names_no_cause = [&](const Finding& finding) {
       return finding.kind == kExit || (!has_error_lines && (finding.kind == kCount || lacks_pass_));
@@ -75,6 +75,7 @@ class PartJudge {
       evidence_.See(line);
     });
     for (const std::string& log : part_.logs) {
+      search.SeekPassOnlyAfter(part_.BytesOfBefore(log));
       TRY(Feed(log, files_, search));
       lines_.EndFile(log);
     }

@@ -33,6 +33,18 @@ class JudgedFiles {
 };
 
 struct JudgedPart {
+  // What its kernel or its runtime has seen against a pass. An error that names the subject has told of it already. If
+  // it is the lack of something, the sentence is its own subject.
+  struct Objection {
+    std::string subject;
+    std::string sentence;
+  };
+
+  std::uint64_t BytesOfBefore(const std::string& log) const {
+    const auto found = bytes_of_before.find(log);
+    return found == bytes_of_before.end() ? 0 : found->second;
+  }
+
   std::string_view test;  // Its name.
   Finding::Part part = Finding::Part::kMain;
   bool is_command = false;  // As a step is too.
@@ -45,9 +57,13 @@ struct JudgedPart {
   std::optional<std::string> pass, fail, excuse;
   std::span<const Waiver> waivers;
   std::map<std::string, FileRef> expect;
-  std::vector<std::string> logs;                      // The files to search, with its text first.
-  std::vector<std::string> unwritten_logs;            // Of those that `logs` names.
-  std::map<std::string, std::uint64_t> lines_before;  // By log: the text of earlier parts, which is to be put first.
+  std::vector<std::string> logs;                         // The files to search, with its text first.
+  std::vector<std::string> unwritten_logs;               // Of those that `logs` names.
+  std::map<std::string, std::uint64_t> lines_before;     // By log: the text of earlier parts, which is to be put first.
+  std::map<std::string, std::uint64_t> bytes_of_before;  // By log: its start that `before` wrote, which is no evidence.
+
+  std::vector<Objection> objections;
+  bool has_own_evidence = false;  // Its test has a `pass` or an `expect`, whichever part is to meet that.
 };
 
 }  // namespace tine

@@ -38,7 +38,7 @@ class LibraryReports {
     bool has_reported = false;
     std::uint64_t starts = 0;  // In this file, as are the next two.
     std::uint64_t reports = 0;
-    std::vector<Line> pending;  // Its report may yet say that these were expected.
+    std::vector<Line> pending;      // Its report may yet say that these were expected.
     std::uint64_t most_starts = 0;  // In any one file, since a log may repeat the text.
     std::uint64_t most_reports = 0;
     int lines_to_join = 0;  // Of the last error, which has its message in those.

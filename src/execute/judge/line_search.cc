@@ -162,7 +162,8 @@ void LineSearch::Tell(std::string_view piece, bool starts_line, bool ends_line) 
   const auto search = [&](std::string_view text) {
     if (seen.error.empty()) seen.error = SimulatorErrorWithin(text);
     if (seen.error.empty() && knows_other_simulators_) seen.error = OtherSimulatorsErrorIn(text);
-    if (!firsts_.has_pass) firsts_.has_pass = pass_.Find(text, starts_line, ends_line).has_value();
+    if (!firsts_.has_pass && (start_of_pass_ == 0 || end_offset_ > start_of_pass_ + 1))
+      firsts_.has_pass = pass_.Find(text, starts_line, ends_line).has_value();
     if (const auto at = seen.matches_fail ? std::nullopt : fail_.Find(text, starts_line, ends_line)) {
       seen.matches_fail = true;
       seen.failing = text.substr(*at - std::min(*at, kMostBytesShownBefore));

@@ -78,6 +78,9 @@ class LineSearch {
   using Reader = std::function<void(const Seen& line)>;
   void TellEachLine(Reader reader) { reader_ = std::move(reader); }
 
+  // For the next file, with TellEachLine.
+  void SeekPassOnlyAfter(std::uint64_t offset) { start_of_pass_ = offset; }
+
   void BeginFile(std::string name);
   void Add(std::string_view text);
   void EndFile();
@@ -131,6 +134,7 @@ class LineSearch {
   std::string file_;
   std::uint64_t line_number_ = 1;
   std::uint64_t end_offset_ = 0;  // Of the lines that have been searched, and of the one that is being.
+  std::uint64_t start_of_pass_ = 0;
   std::string unended_;
   bool has_lost_start_ = false;  // Of the line in `unended_`.
 };

@@ -93,6 +93,10 @@ Result<CommandSpec> CommandAttempt::Describe() {
                       .outputs = OutputGlobsOf(test_, command())};
   if (step_ != nullptr) spec.options = abi::command::kPassesFilesOn;
   if (step_ != nullptr && step_->name == "after") spec.options |= abi::command::kIsAfterBench;
+  if (test_.rules_version() >= kRulesOfFindings) {
+    spec.options |= abi::command::kMayObject;
+    if (!test_.HasOwnEvidence() && !test_.Excuses("vvp ended at $stop")) spec.options |= abi::command::kSeesStops;
+  }
   spec.debugger = debugger();
   TRY(AddImages(spec));
   return spec;
@@ -203,10 +207,16 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
   if (result.outcome == Outcome::kOk && !has_met_seed_ && step_ == nullptr) {
     result.outcome = Outcome::kFailed;
     result.reason =
-        R"(its seed did not reach the command; put {seed} in `command`, `args` or `env`, as in args = ["+seed={seed}"])"
-        "\nit asked for no entropy, and no thread was preempted by another of its process; a test that needs no seed "
-        "needs no seeds";
+        R"(its seed did not reach the command; put {seed} in `command`, `args` or `env`, as in args = ["+seed={seed}"])";
+    result.reason +=
+        test_.rules_version() >= kRulesOfFindings
+            ? "\nentropy does not count if Python, Perl or a driver draws it, or once Icarus or GHDL has run"
+            : "\nit asked for no entropy, and no thread was preempted by another of its process";
+    result.reason += "; a test that needs no seed needs no seeds";
   }
+  std::vector<JudgedPart::Objection> objections;
+  for (const auto& [subject, sentence] : outcome.objections) objections.push_back({subject, sentence});
+  test_.set_objections(std::move(objections));
   TRY(test_.Conclude(result, blobs_));
   if (result.outcome != Outcome::kOk) warn(abi::Warn::Kind::kFile, outcome.missing_files);
   result.transcript = std::move(transcriber_).Finish();

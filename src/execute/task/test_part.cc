@@ -126,11 +126,20 @@ std::vector<std::string> TestPart::SeededTexts() const {
   return texts;
 }
 
+bool TestPart::HasOwnEvidence() const {
+  const TestSetup& whole = list_->setups[test_->setup];
+  return whole.pass || !whole.expect.empty();
+}
+
+bool TestPart::Excuses(const std::string& line) const {
+  return setup().excuse && RE2::PartialMatch(line, *CompiledPattern(*setup().excuse));
+}
+
 bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
   if (kind == abi::Warn::Kind::kSeeds && !setup().excuse) return false;
   if (kind == abi::Warn::Kind::kUnread) {
     std::optional<std::string> words = DescribeForgottenFile(text, context_.job.submitters_files);
-    if (!words || (setup().excuse && RE2::PartialMatch(*words, *CompiledPattern(*setup().excuse)))) return false;
+    if (!words || Excuses(*words)) return false;
     if (task_.is_root()) throw TaskFault{.reason = *std::move(words)};  // No test would hear of the boot's.
     text = *std::move(words);
   }
@@ -177,18 +186,24 @@ Result<JudgedPart> TestPart::PartThatEnded(const TaskResult& result) {
   if (TRY(text_.IsTooLong())) failure = TestText::DescribeLimit();
   if (const auto& conflict = result.conflict ? result.conflict : files_.remade()) failure = DescribeConflict(*conflict);
   if (result.outcome == Outcome::kFailed) failure = result.reason;
+  std::vector<JudgedPart::Objection> objections = objections_;
+  for (const Warning& warning : transcriber_.warnings()) {
+    if (warning.kind == abi::Warn::Kind::kUnread) objections.push_back({warning.text, warning.text});
+  }
   return JudgedPart{.test = test_->name,
                     .part = step_.empty()              ? kMain
                             : step_ == NameOf(kBefore) ? kBefore
                                                        : kAfter,
                     .failure = std::move(failure),
                     .timed_out = result.test && result.test->timed_out,
-                    .waivers = waivers()};
+                    .waivers = waivers(),
+                    .objections = std::move(objections),
+                    .has_own_evidence = HasOwnEvidence()};
 }
 
 Result<Judgement> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blobs) {
   const JudgedPart part = TRY(PartThatEnded(result));
-  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_};
+  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_, .of_before = of_before_};
   TRY(logs.Find(files_));
   logs.unwritten.clear();
   const auto moved = TRY(text_.MakeOutputs());
@@ -203,7 +218,7 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judg
   JudgedPart part = TRY(PartThatEnded(result));
   part.are_lines_judged = judged.reason.has_value();
 
-  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_};
+  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_, .of_before = of_before_};
   const bool needs_evidence = rules_version() >= kRulesOfEvidence;
   // Before the text is among the files, where *.log would match it.
   if (needs_evidence) TRY(logs.Find(files_));

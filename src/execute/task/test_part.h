@@ -7,6 +7,7 @@
 #include "execute/task/test_list.h"
 #include "execute/task/test_text.h"
 #include "execute/task/transcriber.h"
+#include "execute/task/verdict.h"
 
 namespace tine {
 
@@ -60,13 +61,18 @@ class TestPart {
   // What a bench that has ended has against it, whatever its `after` may add.
   Result<Judgement> FindErrors(const TaskResult& result, TaskBlobs& blobs);
   void set_lines_before(LineCounts lines) { lines_before_ = std::move(lines); }  // See TestLogs.
+  void set_files_of_before(TestLogs::EarlierFiles files) { of_before_ = std::move(files); }
+  void set_objections(std::vector<JudgedPart::Objection> objections) { objections_ = std::move(objections); }
+  // Whether its test has a `pass` or an `expect`, even if this part is not to meet that.
+  bool HasOwnEvidence() const;
+  bool Excuses(const std::string& line) const;
+  std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
 
   // For a test that has ended, a bench or a command: makes `result` its verdict, with its text and files in its folder.
   // `judged` is of its parts that have been judged already.
   Result<> Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judged = {});
 
  private:
-  std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
   Result<JudgedPart> PartThatEnded(const TaskResult& result);
   std::vector<std::string> WrittenArguments() const;
   std::vector<std::string> WrittenEnvironment() const;
@@ -82,6 +88,8 @@ class TestPart {
   std::uint32_t seed_ = 0;
   std::string_view step_;  // Its name, if this is for one.
   LineCounts lines_before_;
+  TestLogs::EarlierFiles of_before_;
+  std::vector<JudgedPart::Objection> objections_;
 };
 
 }  // namespace tine

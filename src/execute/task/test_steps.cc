@@ -207,6 +207,7 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   std::optional<std::string> misuse;
   PassedFiles passed = TRY(FilesForAfter(before, misuse));
   TRY(CopyLinkedFiles(passed));
+  test_.set_files_of_before(LogsOfBefore(before));
   if (!failure && misuse && result.outcome == Outcome::kOk) failure = {.reason = *misuse};
   if (!failure && test_.setup().after && (judged = TRY(test_.FindErrors(result, blobs_))).may_go_on) {
     result = {.test = result.test};
@@ -221,6 +222,7 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
     result.test->timed_out = failure->timed_out;
   }
   TRY(DropUnlistedOutputs());
+  test_.set_files_of_before(LogsOfBefore(before));
   TRY(test_.Conclude(result, blobs_, std::move(judged)));
   TRY(PutTextFirst(before, result));
   return kept && !kept->failure ? KeepBefore(*kept, test_.name(), result.files, blobs_) : Result<>();
@@ -250,6 +252,7 @@ Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before,
     if (name && !earlier.files.contains(link)) files_.Forget(*name);
   }
   TRY(Adopt(after));
+  for (const std::string& path : after.files | std::views::keys) written_since_before_.insert(path);
   ForEachPassedName(after.names, [&](const abi::PassedName& name) {
     if (name.kind == kGone) earlier.files.erase(std::string(name.path));
   });
@@ -303,6 +306,7 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
       written.insert(old->first);
     }
   }
+  for (const std::string_view path : written) written_since_before_.emplace(path);
   const auto is_written = [&](const std::string& path) { return written.contains(path); };
   if (const auto reason = FindWrittenHardLink(before, is_written)) misuse = "the bench " + *reason;
   if (const auto reason = FindZeroTime(of_bench, passed); reason && test_.setup().after) {
@@ -336,6 +340,16 @@ Result<> TestSteps::CopyLinkedFiles(const PassedFiles& passed) {
     TRY(CopyInto(files_, *name, file->second, blobs_));
   }
   return {};
+}
+
+TestLogs::EarlierFiles TestSteps::LogsOfBefore(const StepRecord& before) const {
+  TestLogs::EarlierFiles logs;
+  if (test_.setup().logs.empty()) return logs;
+  for (const auto& [path, contents] : FilesOf(before)) {
+    if (const auto name = folder_.NameOf(path))
+      logs[*name] = {{blobs_.task(), contents}, written_since_before_.contains(path)};
+  }
+  return logs;
 }
 
 Result<> TestSteps::DropUnlistedOutputs() {

@@ -44,6 +44,7 @@ class TestSteps {
   LinksToFiles LentLinks(const StepRecord& before) const;
   // As for a command: a link to a file that the test wrote is judged and delivered as a copy.
   Result<> CopyLinkedFiles(const PassedFiles& passed);
+  TestLogs::EarlierFiles LogsOfBefore(const StepRecord& before) const;
   Result<> DropUnlistedOutputs();
   Result<> PutTextFirst(const StepRecord& before, TaskResult& result);
 
@@ -56,7 +57,8 @@ class TestSteps {
   const std::stop_token stop_;
   const WorkingFolder folder_;
   Usage usage_;
-  LineCounts lines_;  // Of the text of the parts that have run.
+  std::set<std::string> written_since_before_;  // By their paths.
+  LineCounts lines_;                            // Of the text of the parts that have run.
 };
 
 }  // namespace tine

@@ -32,6 +32,7 @@ class Transcriber {
   bool AddWarning(const Warning& warning);
   // Null if it has none of that kind.
   const Warning* FindWarning(abi::Warn::Kind kind) const;
+  const std::vector<Warning>& warnings() const { return transcript_.warnings; }
 
   // Does nothing, except in the root.
   Result<> Publish();

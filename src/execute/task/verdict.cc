@@ -23,6 +23,19 @@ class FilesOfTest final : public JudgedFiles {
   BlobSource& inputs_;
 };
 
+// Whether the log still begins with those bytes, and was not just written again with the same.
+Result<bool> BeginsAsBefore(const std::string& log, const TestLogs::Earlier& earlier, JudgedFiles& files) {
+  const FileRef& old = earlier.file.contents;
+  const std::uint64_t size = TRY(files.Size(log)).value_or(0);
+  if (size < old.size || (size == old.size && earlier.was_written_since)) return false;
+  const FileReader reader(files.inputs(), old, earlier.file.maker);
+  for (std::uint64_t offset = 0; offset < old.size; offset += kChunkBytes) {
+    const Blob was = TRY(reader.Chunk(offset / kChunkBytes));
+    if (!AsText(TRY(files.ReadSome(log, offset)).bytes()).starts_with(AsText(was.bytes()))) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<> TestLogs::Find(OutFiles& files) {
@@ -60,6 +73,11 @@ Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestL
   part.unwritten_logs = logs.unwritten;
   part.lines_before = logs.lines_before;
   FilesOfTest judged(files, inputs);
+  for (const std::string& log : logs.found) {
+    const auto earlier = logs.of_before.find(log);
+    if (earlier == logs.of_before.end() || !TRY(BeginsAsBefore(log, earlier->second, judged))) continue;
+    part.bytes_of_before[log] = earlier->second.file.contents.size;
+  }
   return Judge(part, rules_version, judged);
 }
 

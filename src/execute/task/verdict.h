@@ -9,10 +9,18 @@ namespace tine {
 
 // A test's `logs`. Each stands for that file, those in that folder, or those that match that glob.
 struct TestLogs {
+  // A file as `before` left it.
+  struct Earlier {
+    OutputFile file;
+    bool was_written_since = false;
+  };
+  using EarlierFiles = std::map<std::string, Earlier>;
+
   std::vector<std::string> named;  // With its seed filled in.
   std::vector<std::string> found;
   std::vector<std::string> unwritten;  // Those of `named` that stand for no file.
   LineCounts lines_before;             // The text of an earlier step is yet to be put before the test's.
+  EarlierFiles of_before;
 
   Result<> Find(OutFiles& files);
   // For a file or a folder that has since been given another name.

@@ -138,7 +138,7 @@ void NoteLibrary(const Inode& library) {
   const Process& process = ThisProcess();
   if (ValueIn(*process.environment, "LD_TRACE_LOADED_OBJECTS=")) return;  // That is `ldd`.
   std::optional<Nanoseconds>& began = State().running[process.id].began_cocotb;
-  began = began.value_or(Now());
+  began = began.value_or(Today());
   const auto is_set = [&](std::string_view start) {
     return !ValueIn(*process.environment, start).value_or("").empty();
   };
