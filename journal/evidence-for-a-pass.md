@@ -41,7 +41,7 @@ Python asks for entropy for its hash tables, again on `import random`, and again
 | Option | |
 |---|---|
 | Refuse each command with several seeds and no `{seed}` | It refuses cocotb's default, a generator that reads `/dev/urandom`, and a test of races. All are sound, and the way round it, an unused variable, turns the check off |
-| **Count a draw only from a program that is no interpreter and starts no other, and none once Icarus or GHDL has run** | Chosen. cocotb counts by itself, when it takes its seed from the clock |
+| **Count a draw only from a program that is no interpreter and starts no other, and none once a known simulator has run** | Chosen. cocotb counts by itself, when it takes its seed from the clock |
 
 For a bench, a plusarg that passed through the hands of `main` is now only weak evidence. It is enough, as before, unless the bench asked Verilator for a plusarg with `seed` in its name and found none.
 That is a guess from a name, but it can only fail a test, and the reason names the plusarg.

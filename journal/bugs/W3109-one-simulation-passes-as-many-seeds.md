@@ -15,7 +15,7 @@ With `command = "vvp sim.vvp | tee run.log"`, every test's plusargs went to `tee
 
 **Fix:** See [the design](../evidence-for-a-pass.md#seeds).
 
-- What a driver or an interpreter draws no longer counts, and nor does any entropy once Icarus or GHDL has run.
+- What a driver or an interpreter draws no longer counts, and nor does any entropy once a known simulator has run.
 - A bench that asked in vain for a plusarg with `seed` in its name fails, unless its seed is seen to have arrived another way. One that only gave Verilator its seed, and drew nothing, is counted as repeated.
 - A script whose arguments would miss its simulator is refused, with the spelling. A test fails if `vvp` ran and got none of its plusargs.
 

@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 
-from harness.images import shell_image
 from harness.kernel import CONDA, conda_image, tools_image
 from harness.listed import SUBJECT, by_name, write_list
 
@@ -21,7 +20,8 @@ def folder(tmp_path):
 
 def reasons(tine, folder, tests, *program, **top):
     """None for each test that passed."""
-    ran = tine.run("--tests", write_list(folder, tests, **{"image": str(tools_image()), "timeout": 100} | top), *program)
+    image = {} if all(set(keys) == {"args"} for keys in tests.values()) else {"image": str(tools_image())}
+    ran = tine.run("--tests", write_list(folder, tests, **{"timeout": 100} | image | top), *program)
     assert ran.result, ran
     return {name: test["reason"] for name, test in by_name(tine, ran.result["run"]).items()}
 
@@ -78,7 +78,7 @@ def test_icarus_does_not_pass_without_a_module_or_after_a_crash(tine, folder):
     (folder / "bad.vpi").write_text("no library")
     check(tine, folder, {
         "missing": ({"command": "vvp -m gone sim", "pass": "DONE"}, "gone.vpi"),
-        "no file": ({"command": "vvp -m ./gone sim", "pass": "DONE"}, "gone.vpi"),
+        "no file": ({"command": "vvp -m ./gone sim", "pass": "DONE"}, "module file"),
         "bad": ({"command": "vvp -M . -m bad sim", "pass": "DONE"}, "failed to open"),
         "crash": ({"command": "vvp -M . -m crash sim >log 2>&1 || true"}, "vvp was killed by SIGSEGV")})
 
@@ -156,7 +156,7 @@ def test_a_library_that_began_must_report_its_success(tine, folder, compile_prog
     cases["UVM sound"] = cases["UVM silent"][0] + "\n--- UVM Report Summary ---\nUVM_ERROR :    0", None
     keys = {"bench": lambda text: {"args": [f"say={text}"]}}.get(part, lambda text: {part: ["sh", "-c", 'echo "$0"', text]})
     program = [] if part == "command" else [compile_program(SUBJECT)]
-    check(tine, folder, {name: (keys(text), words) for name, (text, words) in cases.items()}, *program, image=str(shell_image()))
+    check(tine, folder, {name: (keys(text), words) for name, (text, words) in cases.items()}, *program)
 
 
 def test_pass_stands_for_a_report_that_a_bench_never_asks_for(tine, folder):
@@ -165,10 +165,12 @@ def test_pass_stands_for_a_report_that_a_bench_never_asks_for(tine, folder):
                          "failed": ({"command": f"echo '{error}'; echo DONE"}, "sum is 3")}, **{"pass": "^DONE"})
 
 
-def test_lines_that_only_a_count_would_show_are_errors(tine, folder):
-    check(tine, folder, {
-        "limit": ({"command": "echo '-Info: tb.sv:2: Verilog $stop, ignored due to +verilator+error+limit'"}, "tb.sv:2: Verilog $stop"),
-        "summary": ({"command": "echo 'UVM_INFO @ 5: top [UVM/REPORT] UVM_ERROR   :    2'", "excuse": "UVM_ERROR +: +2"}, None)})
+def test_a_stop_that_verilator_ignores_is_an_error_of_a_command(tine, folder):
+    stop = "echo '-Info: rtl/tb.sv:{}: Verilog $stop, ignored due to +verilator+error+limit'"
+    error = "echo '[1] %Error: tb.sv:2: Assertion failed in tb: on purpose'; echo 'and more'; " + stop.format(2)
+    check(tine, folder, {"alone": ({"command": stop.format(2)}, "tb.sv:2: Verilog $stop"),
+                         "of an excused error": ({"command": error}, None),
+                         "after that": ({"command": f"{error}; {stop.format(3)}"}, "tb.sv:3: Verilog $stop")}, excuse="on purpose")
 
 
 def test_pass_is_not_met_by_what_before_wrote(tine, folder, compile_program):

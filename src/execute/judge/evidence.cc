@@ -74,7 +74,7 @@ void Evidence::See(const LineSearch::Seen& line) {
   if (!line.error.empty()) {
     std::erase_if(untold_, [&](const Objection& objection) { return Tells(line.error, objection); });
     doubtful_.reset();
-    line_after_error_ = line.number + 1;
+    last_error_ = line.error.substr(0, Finding::kMostTextBytes);
     return;
   }
   if (const std::uint64_t skipped = part_.BytesOfBefore(line.file); skipped == 0 || line.end_offset > skipped + 1)
@@ -87,13 +87,15 @@ void Evidence::See(const LineSearch::Seen& line) {
 }
 
 void Evidence::SeeSimulators(const LineSearch::Seen& line) {
-  // Verilator follows an error with a $stop of its own.
   static const LazyRE2 kIgnoredStop = {.pattern_ = R"(-Info: (.*: Verilog \$stop, ignored due to .*))",
                                        .options_ = RE2::Latin1};
   static const LazyRE2 kLastStop = {.pattern_ = R"((\S+:\d+: \$stop(?:\(\d\))? called at .*))",
                                     .options_ = RE2::Latin1};
   std::string_view text = TroubleOfIcarusIn(line.text);
-  if (text.empty() && line.number != line_after_error_) text = Find(line.text, "-Info: ", kIgnoredStop);
+  if (const std::string_view stop = Find(line.text, "-Info: ", kIgnoredStop); !stop.empty()) {
+    const std::string_view place = stop.substr(0, stop.find(" Verilog $stop"));
+    if (!std::exchange(last_error_, {}).contains(place.substr(place.rfind('/') + 1))) text = stop;
+  }
   if (text.empty() && !part_.has_own_evidence) text = Find(line.text, "$stop", kLastStop);
   if (!text.empty()) return AddError(ErrorAt(line, text));
 

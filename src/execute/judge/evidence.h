@@ -31,7 +31,7 @@ class Evidence {
   std::vector<JudgedPart::Objection> untold_;
   Findings errors_;
   std::optional<Finding> doubtful_;  // It has the form of an error of Icarus's, and a later line will tell.
-  std::uint64_t line_after_error_ = 0;
+  std::string last_error_;           // Until the $stop with which Verilator follows it.
 };
 
 }  // namespace tine

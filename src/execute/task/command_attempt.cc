@@ -210,7 +210,7 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
         R"(its seed did not reach the command; put {seed} in `command`, `args` or `env`, as in args = ["+seed={seed}"])";
     result.reason +=
         test_.rules_version() >= kRulesOfFindings
-            ? "\nentropy does not count if Python, Perl or a driver draws it, or once Icarus or GHDL has run"
+            ? "\nentropy does not count if Python, Perl or a driver draws it, or once a known simulator has run"
             : "\nit asked for no entropy, and no thread was preempted by another of its process";
     result.reason += "; a test that needs no seed needs no seeds";
   }

@@ -9,13 +9,13 @@ namespace tine::kernel {
 
 class Inode;
 
-// A file has the time that it has in its image. But those that are later than kLatestDateOfImage are brought back to just
-// after that, in order, so that the clock starts after all of them.
+// A file has the time that it has in its image. But those that are later than kLatestDateOfImage are brought back to
+// just after that, in order, so that the clock starts after all of them.
 Nanoseconds DateOfImageTime(Nanoseconds time);
 Nanoseconds ImageTimeOfDate(Nanoseconds date);
 
-// Python's cache and many scripts compare files' times in whole seconds, and work that was not counted took no time. So a
-// change to a file that may have been cached first steps the calendar to a later second than the last change had.
+// Python's cache and many scripts compare files' times in whole seconds, and work that was not counted took no time. So
+// a change to a file that may have been cached first steps the calendar to a later second than the last change had.
 struct CacheSigns {
   bool may_be_cached() const { return was_read && was_asked_its_time; }
 

@@ -69,7 +69,8 @@ void SendTimes(const std::multimap<Nanoseconds, std::string>& files) {
   Nanoseconds last = 0;
   for (const auto& [time, path] : files) {
     const std::string_view order = std::exchange(last, time) == time ? abi::PassedName::kSame : abi::PassedName::kNext;
-    Send(kDated, path, ImageTimeOfDate(time) <= NewestTimeInImages() ? Text(ImageTimeOfDate(time)) : std::string(order));
+    Send(kDated, path,
+         ImageTimeOfDate(time) <= NewestTimeInImages() ? Text(ImageTimeOfDate(time)) : std::string(order));
   }
 }
 

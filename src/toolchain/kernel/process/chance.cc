@@ -39,6 +39,6 @@ void NoteDriver() {
   }
 }
 
-bool HasMetChance() { return HasCocotbSeededItself() || (!Witnesses().empty() && !HasRunPlainSimulator()); }
+bool HasMetChance() { return HasCocotbSeededItself() || (!Witnesses().empty() && !HasRunSimulator()); }
 
 }  // namespace tine::kernel

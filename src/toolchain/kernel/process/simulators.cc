@@ -31,7 +31,7 @@ struct Seen {
   bool has_started = false;
   std::set<std::string> plusargs;  // The test's own, until one of them has reached Icarus.
   bool has_run_icarus = false;
-  bool has_run_plain = false;
+  bool has_run_any = false;
   bool has_cocotb_seeded_itself = false;
 };
 
@@ -151,7 +151,7 @@ void NoteEndOfSimulator(int wait_status) {
   const auto ended = State().running.extract(ThisProcess().id);
   if (!ended) return;
   const Simulator& simulator = ended.mapped();
-  State().has_run_plain |= !simulator.began_cocotb;
+  State().has_run_any = true;
   if (simulator.began_cocotb) CheckCocotbsResults(ThisProcess(), *simulator.began_cocotb);
   if (!simulator.name.empty()) CheckStatus(simulator, wait_status);
 }
@@ -171,7 +171,7 @@ void ReportSimulators(bool is_cut_short) {
   for (const std::string& objection : seen.objections) SendToNode(MessageKind::kObjection, objection.substr(0, 4096));
 }
 
-bool HasRunPlainSimulator() { return State().has_run_plain; }
+bool HasRunSimulator() { return State().has_run_any; }
 bool HasCocotbSeededItself() { return State().has_cocotb_seeded_itself; }
 
 }  // namespace tine::kernel

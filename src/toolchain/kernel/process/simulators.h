@@ -19,8 +19,8 @@ void NoteEndOfSimulator(int wait_status);
 // Sends the node whatever speaks against a pass. If the test was cut short, its last simulators owe no results.
 void ReportSimulators(bool is_cut_short);
 
-// Whether Icarus or GHDL has run without cocotb. Neither takes its seed from entropy or from the clock.
-bool HasRunPlainSimulator();
+// Whether Icarus, GHDL or cocotb has. None of them takes its seed from entropy.
+bool HasRunSimulator();
 // Whether cocotb has run with no seed given, and so has taken one from the clock.
 bool HasCocotbSeededItself();
 
