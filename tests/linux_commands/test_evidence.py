@@ -133,10 +133,10 @@ def test_cocotb_passes_only_by_its_results(tine, folder):
 LIBRARIES = {
     "OSVVM": ("%% Log    ALWAYS    begun at 0 ns", "%% Alert  ERROR     sum is 3 at 10 ns",
               "%% DONE   PASSED   sums  Passed: 1  at 10 ns", "%% DONE   FAILED   sums  Total Error(s) = 1  at 10 ns"),
-    "OSVVM with its time first": ("%%    0 ns    Log    INFO      begun", "%%   10.5 ns    Alert  FAILURE   in Default, sum is 3",
+    "OSVVM with its time first": ("%%    0 ns    Log    INFO      begun", "%%   10.5 ns    Alert  FAILURE   sum is 3",
                                   "%%   20 ns    DONE   PASSED   sums", "%%   20 ns    DONE   TIMEOUT   sums"),
     "UVVM": ("UVVM: ID_LOG_HDR     0.0 ns  TB seq.     begun", "UVVM: ***  ERROR #1  ***\nUVVM:   10 ns   TB seq.\nUVVM:   sum is 3",
-             "UVVM:      >> Simulation SUCCESS: No mismatch", "UVVM:      >> Simulation FAILED, with unexpected serious alert(s)"),
+             "UVVM:      >> Simulation SUCCESS: No mismatch", "UVVM:      >> Simulation FAILED: Mismatch"),
     "SVUnit": ("INFO:  [0][adder_ut]: sums::RUNNING", "ERROR: [0][adder_ut]: fail_unless: sum is 3 (at adder_unit_test.sv:9)",
                "INFO:  [0][testrunner]: PASSED (1 of 1 suites passing) [SVUnit v3.38]",
                "INFO:  [0][testrunner]: FAILED (0 of 1 suites passing) [SVUnit v3.38]")}
