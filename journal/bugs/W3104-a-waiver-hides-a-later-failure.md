@@ -9,7 +9,7 @@ An excused `$display` hid a quiet `$stop`. A waiver that only a second error nee
 
 **Cause:** a waiver was matched against one sentence, and a second search looked only at lines, in another form than the sentence had.
 
-**Fix:** [one judge](../findings.md) gives each test a list of findings, and a test is waived only if each is. Only lines that Verilator itself prints explain its count. A bench with only waived errors goes on to its `after`.
+**Fix:** [one judge](../findings.md) gives each test a list of findings, and a test is waived only if each is. Only lines that Verilator itself prints explain its count. A part with only waived errors is followed by the next.
 Excused messages of pyuvm's explain its summary. A program that was built by 0.7.0 keeps the earlier judge, so that its saved runs replay; it must be built again.
 
 **Test:** `tests/commands/test_findings.py`, and above all `test_verdicts_and_the_gate_agree_with_a_plain_model`.

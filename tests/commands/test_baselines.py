@@ -103,6 +103,7 @@ def test_a_colleagues_later_run_in_a_night_is_no_baseline(start_cluster, run):
     assert pwd.getpwuid(os.geteuid()).pw_name != "nightly"
     nightly, boris, chen = (add_user(cluster, name, "cpu") for name in ("nightly", "boris", "chen"))
     assert [run(lines, "--night", "monday", tine=user).code for user, lines in ((nightly, []), (boris, [NEW]))] == [0, 1]
+    assert [run(lines, *GATE, tine=boris).code for lines in ([NEW, OLD], [NEW, OLD], [NEW], [], [NEW])] == [1, 1, 0, 0, 1]
     assert [run([NEW], "--baseline", "monday", *GATE, tine=user).code for user in (nightly, chen, boris)] == [1, 1, 0]
 
 

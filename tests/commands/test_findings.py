@@ -45,9 +45,10 @@ class Plan:
 
 def findings_of(plan, waived):
     """The model: all that the test shows. A part runs only if the one before it has come to its end with nothing but waived errors."""
-    if "before" in plan.steps:
-        return {"before"}
-    found = {*plan.lines, plan.ending} - {""}
+    found = plan.steps & {"before"}
+    if found - waived:
+        return found
+    found |= {*plan.lines, plan.ending} - {""}
     if plan.has_steps:
         if plan.ending or found - waived:
             return found
@@ -67,7 +68,7 @@ def is_new(found, waived, found_in_baseline):
 
 def draw_plan(draw):
     has_steps = draw.random() < 0.4
-    steps = {cause for cause in OF_STEPS if has_steps and draw.random() < (0.1 if cause == "before" else 0.4)}
+    steps = {cause for cause in OF_STEPS if has_steps and draw.random() < 0.35}
     ending = draw.choice(["", "", "", "", "exit", "crash", "abort", "" if has_steps else "limit"])
     return Plan(draw.choices([*OF_BENCH], k=draw.randrange(5)), steps, ending, draw.random() < 0.25, has_steps)
 
@@ -232,10 +233,43 @@ def test_an_error_behind_very_many_others_is_neither_waived_nor_old(tine, tmp_pa
 
 def test_a_report_shows_the_new_error_that_is_behind_an_old_one(tine, tmp_path):
     run_scripts(tine, tmp_path, {"t": KNOWN})
-    ran = run_scripts(tine, tmp_path, {"t": f"{KNOWN}; echo; echo '%Error: dma.sv:7: overran'"})
+    ran = run_scripts(tine, tmp_path, {"t": f"{KNOWN}; echo; echo '%Error: dma.sv:7: overran'"}, "--junit", tmp_path / "junit.xml")
+    assert "also: %Error: dma.sv:7: overran" in (tmp_path / "junit.xml").read_text()
     assert "1 failed, with a new error: %Error: dma.sv:7: overran" in ran.stderr
     assert [(one["kind"], one["file"], one["line"]) for one in by_name(tine, ran.result["run"])["t"]["findings"]] == [
         ("error", "stdout.log", 1), ("error", "stdout.log", 3)]
+
+
+def test_the_page_of_a_test_has_each_finding_as_text(tine, tmp_path):
+    page = pytest.importorskip("harness.browser")
+    run = run_scripts(tine, tmp_path, {"uart": f"{KNOWN}; echo '%Error: a.sv:7: <b>late</b>'"}).result["run"]
+    with page.Browser(tmp_path / "browser") as browser:
+        browser.open(page.start_dashboard(tine)[1])
+        browser.click(run)
+        browser.await_text("#tests", "uart")
+        browser.click("uart")
+        browser.await_text("#outcome", "Also: %Error: a.sv:7: <b>late</b>")
+        assert browser.complaints() == []
+
+
+def test_a_list_has_each_waiver_once(tine, compile_program, tmp_path):
+    def size_of_run(waivers):
+        tests = {f"t{number}": [f"say={number}"] for number in range(300)}
+        run = tine.run("--tests", write_list(tmp_path, tests, waivers), compile_program(SUBJECT)).result["run"]
+        tine.check("export", run, tmp_path / run)
+        return (tmp_path / run).stat().st_size
+
+    draw = random.Random(1)
+    waivers = [WAIVER | {"reason": draw.randbytes(100).hex()} for _ in range(300)]
+    assert size_of_run(waivers) < size_of_run(waivers[:1]) + 10 * 300 * 200
+
+
+def test_a_noisy_test_needs_each_of_many_waivers(tine, tmp_path):
+    noise = 'i=0; while [ $i -lt 3000 ]; do i=$((i+1)); echo "%Error: a.sv:1: bug $((i % {}))."; done'.format
+    waivers = [WAIVER | {"error": rf"bug {number}\.", "reason": f"BUG-{number}"} for number in range(500)]
+    found = by_name(tine, run_scripts(tine, tmp_path, {"known": noise(500), "fine": "true"}, waivers=waivers).result["run"])
+    assert found["known"]["verdict"] == "waived" and "unneeded_waiver" not in found["fine"]
+    assert "bug 500." in by_name(tine, run_scripts(tine, tmp_path, {"t": noise(501)}, waivers=waivers).result["run"])["t"]["reason"]
 
 
 COUNTS = """

@@ -51,7 +51,7 @@ struct JudgedPart {
   // Why it did not exit with 0, in the words of its runtime or its kernel.
   std::optional<std::string> failure;
   bool timed_out = false;
-  // The bench and its `after` each have findings of their own already, so only `pass`, `logs` and `expect` are left.
+  // Each part has been judged by itself already, so only `pass`, `logs` and `expect` are left.
   bool are_lines_judged = false;
 
   std::optional<std::string> pass, fail, excuse;

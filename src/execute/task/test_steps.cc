@@ -109,7 +109,7 @@ Result<std::optional<std::string>> TestSteps::Begin() {
     if (name.kind == kLink ? !lent.contains(std::string(name.path)) : name.target.empty()) name.AppendTo(names);
   });
   TRY(files_.AddText(std::string(abi::kPassedNamesFile), AsBytes(folder_.ForBench(names))));
-  return before->failure ? std::optional(before->failure->reason) : std::nullopt;
+  return before->failure && !before->failure->may_go_on ? std::optional(before->failure->reason) : std::nullopt;
 }
 
 LinksToFiles TestSteps::LentLinks(const StepRecord& before) const {
@@ -204,20 +204,23 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   test_.set_lines_before(lines_);
   std::optional<StepFailure> failure = before.failure;
   Judgement judged;
+  if (failure && failure->may_go_on) {
+    judged = {.findings = failure->findings, .reason = failure->reason};
+    failure.reset();
+  }
   std::optional<std::string> misuse;
   PassedFiles passed = TRY(FilesForAfter(before, misuse));
   TRY(CopyLinkedFiles(passed));
   test_.set_files_of_before(LogsOfBefore(before));
   if (!failure && misuse && result.outcome == Outcome::kOk) failure = {.reason = *misuse};
-  if (!failure && test_.setup().after && (judged = TRY(test_.FindErrors(result, blobs_))).may_go_on) {
-    result = {.test = result.test};
-    failure = TRY(RunAfter(before, std::move(passed), spent));
+  if (!failure && (test_.setup().after || judged.reason)) {
+    judged.Add(TRY(test_.FindErrors(result, blobs_)));
+    if (judged.may_go_on) result = {.test = result.test};
+    if (judged.may_go_on && test_.setup().after) failure = TRY(RunAfter(before, std::move(passed), spent));
   }
   if (failure) {
-    // The bench never ran if `before` has failed.
-    judged.Add(failure->findings.empty()
-                   ? JudgementOf(FindingOfReason(failure->reason), test_.waivers(), test_.name())
-                   : Judgement{failure->findings, failure->reason, failure->may_go_on && !before.failure});
+    judged.Add(failure->findings.empty() ? JudgementOf(FindingOfReason(failure->reason), test_.waivers(), test_.name())
+                                         : Judgement{failure->findings, failure->reason, failure->may_go_on});
     result.exit_code = failure->exit_code;
     result.test->timed_out = failure->timed_out;
   }

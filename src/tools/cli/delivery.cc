@@ -48,9 +48,8 @@ Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const 
   }
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, blobs))};
   destinations.baseline.Apply(run.run, is_alone);
-  run.is_late_gate = destinations.fail_on == "new" && !manifest.spec.is_gate;
   // A result must not depend on other runs being at hand.
-  std::ignore = MarkNewFailures(service, {&run, 1}, listed);
+  std::ignore = MarkNewFailures(service, {&run, 1}, listed, destinations.fail_on == "new");
   return run;
 }
 

@@ -71,7 +71,7 @@ std::string Table(const Findings& found, const Console& console) {
     return fmt::format("{:15}  {}  {:3}  {:19}  {:10}  {:>4}  {}\n", cells...);
   };
   std::string text = row("RUN", "STATUS  ", "ACK", "SUBMITTED", "USER", "PRI", "NAME");
-  for (const auto& [run, tests, time_left, is_late_gate] : found.runs) {
+  for (const auto& [run, tests, time_left] : found.runs) {
     text += row(ToString(run.id), console.Paint(kStdout, run.status, fmt::format("{:8}", ToString(run.status))),
                 run.acknowledged ? "yes" : "no", fmt::format("{:%F %T}", fmt::localtime(run.submit_time / 1s)),
                 OneLine(run.user), run.priority, Title(run, tests, found.unread.contains(run.id)));
@@ -185,7 +185,7 @@ Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, con
 std::string DescribeRunning(std::span<const RunTests> runs) {
   std::string text;
   std::vector<std::optional<std::chrono::nanoseconds>> times;
-  for (const auto& [run, tests, time_left, is_late_gate] : runs) {
+  for (const auto& [run, tests, time_left] : runs) {
     if (IsFinished(run.status)) continue;
     times.push_back(time_left);
     if (tests.empty() && run.gist.failed_tasks > 0) {
@@ -205,13 +205,13 @@ std::string DescribeRunning(std::span<const RunTests> runs) {
 std::string Report(const Findings& found, const Flags& flags, const Console& console) {
   const std::vector<RunTests>& failures = found.runs;
   std::vector<RunSummary> untold;  // By their tests.
-  for (const auto& [run, tests, time_left, is_late_gate] : failures) {
+  for (const auto& [run, tests, time_left] : failures) {
     if (run.status != RunStatus::kFailed || std::ranges::none_of(tests, HasFailed)) untold.push_back(run);
   }
   std::string text = DescribeRunning(failures);
   for (const TestGroup& group : GroupFailedTests(failures)) text += Describe(group, flags, console);
   for (const FailureGroup& group : GroupFailures(untold)) text += Describe(group, flags, console);
-  for (const auto& [run, tests, time_left, is_late_gate] : failures) {
+  for (const auto& [run, tests, time_left] : failures) {
     for (const std::string& line : DescribeWaivers(tests)) {
       text += fmt::format("\n{}, {}, has {}\n", ToString(run.id), Whose(run), line);
     }
@@ -231,7 +231,7 @@ Json ReportJson(const Findings& found) {
   std::vector<RunSummary> runs;
   std::ranges::transform(found.runs, std::back_inserter(runs), &RunTests::run);
   Json list = RunsJson(runs);
-  for (std::size_t i = 0; const auto& [run, tests, time_left, is_late_gate] : found.runs) {
+  for (std::size_t i = 0; const auto& [run, tests, time_left] : found.runs) {
     Json& unpassed = list[i++]["unpassed_tests"];
     if (!found.unread.contains(run.id)) unpassed = Json::array();
     for (const TestCase& test : tests) {

@@ -89,6 +89,10 @@ std::string NotesOn(const TestCase& test) {
   if (test.seed) notes += fmt::format("seed: {}\n", *test.seed);
   if (test.novelty != Novelty::kUnknown) notes += fmt::format("new: {}\n", test.is_new());
   if (!test.new_error.empty()) notes += fmt::format("new_error: {}\n", test.new_error);
+  for (std::size_t i = 1; i < test.findings.size(); ++i) {
+    const Finding& finding = test.findings[i];
+    if (!finding.text.empty()) notes += fmt::format("{}: {}\n", finding.waiver ? "waived" : "also", finding.Sentence());
+  }
   if (!test.unneeded_waiver.empty()) notes += fmt::format("unneeded_waiver: {}\n", test.unneeded_waiver);
   return XmlText(notes);
 }

@@ -36,13 +36,13 @@ std::string SentenceOf(const Finding& finding) { return WholeLetters(finding.Sen
 // Compares one run's failures with its job's earlier runs, from the last one backwards.
 class Comparison {
  public:
-  explicit Comparison(RunTests& run)
+  Comparison(RunTests& run, bool is_for_gate)
       : job_(run.run.job_key()),
         back_to_(run.run.submit_time),
         own_(run.run.id),
         baseline_(run.run.baseline),
         night_(run.run.night),
-        is_late_gate_(run.is_late_gate) {
+        is_late_gate_(is_for_gate && !run.run.is_gate) {
     // A second rerun would be old beside the first, and so its group's error would be new no more.
     const bool is_rerun = RunNamedBy(run.run.name, kRerunPrefix) || RunNamedBy(run.run.name, kTrialPrefix);
     for (TestCase& test : run.tests) {
@@ -166,7 +166,7 @@ class Comparison {
   RunId own_;
   std::optional<RunId> baseline_;
   std::string night_;
-  bool is_late_gate_;
+  bool is_late_gate_;  // It is put to a gate only now. So may earlier tries have been, and they do not say so.
   unsigned runs_back_ = 0;
   unsigned tries_back_ = 0;
   std::vector<TestCase*> open_;
@@ -208,8 +208,9 @@ const RunSummary* LastRuns::Find(JobKey job, Time before) const {
   return last != runs_.end() && last->first.first == job ? &last->second : nullptr;
 }
 
-Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed) {
-  std::list<Comparison> open(runs.begin(), runs.end());
+Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed, bool is_for_gate) {
+  std::list<Comparison> open;
+  for (RunTests& run : runs) open.emplace_back(run, is_for_gate);
   std::vector<RunId> baselines;
   for (const Comparison& one : open) {
     if (const std::optional<RunId> baseline = one.baseline()) baselines.push_back(*baseline);
@@ -263,7 +264,7 @@ std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
   Signatures signatures;
   for (const RunTests& run : runs) AddFirstErrors(run.tests, signatures);
   std::map<std::tuple<TestVerdict, std::string, JobKey>, std::vector<TestGroup::Member>> alike;
-  for (const auto& [run, tests, time_left, is_late_gate] : runs) {
+  for (const auto& [run, tests, time_left] : runs) {
     for (const TestCase& test : tests) {
       if (!test.failure || test.task.is_root()) continue;
       alike[{test.verdict(), signatures.Of(FirstErrorOf(test)), OwnerOfGroup(test.verdict(), run)}].push_back(

@@ -12,8 +12,6 @@ struct RunTests {
   RunSummary run;
   TestCases tests;
   std::optional<std::chrono::nanoseconds> time_left;  // An estimate.
-  // It is put to --fail-on new only now. So may its job's earlier tries have been, and they do not say so.
-  bool is_late_gate = false;
 };
 
 // Whether it has ended, and has tests with names, of which some may not have passed. A run that is ok can have.
@@ -40,7 +38,8 @@ class LastRuns {
 // its section unfinished, or end before forking it, and was no gate's. A test is old only if each of its findings is.
 // If there is none, or on an error, it stays unknown.
 // `listed` may be LastRuns::Before of these runs, and of any others.
-Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed = nullptr);
+Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed = nullptr,
+                         bool is_for_gate = false);
 
 // After MarkNewFailures: whether --fail-on new lets a list's tests through.
 bool HasNothingNew(const TestCases& tests);

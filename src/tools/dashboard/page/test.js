@@ -37,6 +37,7 @@ function outcome(test) {
     test.waiver ? h('p', h('b', 'Waived: '), test.waiver) : null,
     test.unneeded_waiver ? h('p', h('b', 'It no longer needs its waiver: '), test.unneeded_waiver) : null,
     test.reason ? h('pre', test.reason) : null,
+    (test.findings ?? []).slice(1).map((finding) => h('p', h('b', finding.waived ? 'Waived too: ' : 'Also: '), h('code', finding.text))),
     h('div.row', forms.map(([verb, rest]) => command(`tine ${verb} ${test.run.run} --task ${test.word}${rest}`))),
   );
 }
