@@ -41,15 +41,21 @@ async def transfers(dut):
 """
 COCOTB = "make -s SIM=icarus COCOTB_TEST_MODULES=logging_bench TRANSFERS="
 C_UNIT = "".join(f"int f{n}(int* p, int k) {{ int s = 0; while (k--) s += p[k] * {n} >> k % 7; return s; }}\n" for n in range(150))
-PERL = "for my $r (1..20) { my %h; $h{$_ * 7 % 10007} .= $_ for 1..400000; print scalar(localtime), qq( $r\\n) }"
+PERL = "for my $r (1..60) { my %h; $h{$_ * 7 % 10007} .= $_ for 1..400000; print scalar(localtime), qq( $r\\n) }"
+PYTHON = """import logging, random
+logging.basicConfig(level=logging.INFO, filename="log")
+for round in range(8000):
+    logging.info("round %d: %d", round, sum(a * b % 7 for a in range(random.choice((50, 100, 400))) for b in range(100)))
+"""
 
 FLOWS = {
     "Icarus, one simulation under bash": ("vvp", "bash -c './run.sh +cycles=600000'"),
     "Icarus, 100 short simulations under bash": ("vvp", "bash -c 'for i in $(seq 100); do ./run.sh +seed=$i >log; grep -q PASSED log; done'"),
     "GHDL, one simulation": ("ghdl", "./run.sh -gcycles=200000"),
-    "cocotb, one simulation that logs": ("cocotb", COCOTB + "24000"),
-    "cocotb, six short ones": ("cocotb", f"for i in 1 2 3 4 5 6; do {COCOTB}600; done"),
+    "cocotb, one simulation that logs": ("cocotb", COCOTB + "6000"),
+    "cocotb, three short ones": ("cocotb", f"for i in 1 2 3; do {COCOTB}600; done"),
     "make and gcc, ten files in turn": ("vvp", "/usr/bin/make -s CFLAGS=-O2 " + " ".join(f"unit{n}.o" for n in range(10))),
+    "Python 3.11, which dates its log": ("vvp", f"/usr/bin/python3 -c '{PYTHON}'"),
     "Perl, which dates its log": ("vvp", f"/usr/bin/perl -e '{PERL}'"),
 }
 
