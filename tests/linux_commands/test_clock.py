@@ -148,6 +148,36 @@ def test_a_module_that_one_process_writes_again_is_loaded_again(write, texts_of,
     assert texts_of({"t": "python3 driver.py"})["t"].split() == list("0123")
 
 
+def test_a_timer_goes_by_a_threads_processor_time_and_may_outlive_it(texts_of, folder):
+    (folder / "timer.c").write_text("""#include <pthread.h>
+        #include <signal.h>
+        #include <stdio.h>
+        #include <time.h>
+        #include <unistd.h>
+        volatile int alarms;
+        void on_alarm(int signal) { ++alarms; }
+        void* work(void* unused) {
+          timer_t timer;
+          struct itimerspec setting = {.it_value = {0, 20000000}};
+          if (timer_create(CLOCK_THREAD_CPUTIME_ID, 0, &timer) != 0 || timer_settime(timer, 0, &setting, 0) != 0) return 0;
+          usleep(50000);
+          printf("%d after a sleep\\n", alarms);
+          while (alarms == 0) {}
+          timer_settime(timer, 0, &setting, 0);
+          return 0;
+        }
+        int main(void) {
+          pthread_t thread;
+          signal(SIGALRM, on_alarm);
+          pthread_create(&thread, 0, work, 0);
+          pthread_join(thread, 0);
+          for (volatile int turn = 0; turn < 20000000; ++turn) {}
+          printf("%d in all\\n", alarms);
+        }""")
+    subprocess.run(["gcc", "-pthread", "timer.c", "-o", "timer"], cwd=folder, check=True)
+    assert texts_of({"t": "./timer"})["t"] == subprocess.check_output([folder / "timer"], text=True) == "0 after a sleep\n1 in all\n"
+
+
 def test_a_timeout_just_after_exec_delivers_the_same_files_in_its_replay(tine, folder):
     (folder / "again.c").write_text("""#include <fcntl.h>
         #include <sys/mman.h>

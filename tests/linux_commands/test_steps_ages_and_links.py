@@ -13,7 +13,7 @@ def run_list(tine, tmp_path, compile_program):
     (folder / "old").write_text("7")
     (folder / "old_error").write_text("ERROR: tb.v:1: of last night\n")
     image = str(image_of("cat", "ln", "ls", "mkdir", "rm", "touch"))
-    return lambda tests, **top: tine.run("--tests", write_list(folder, tests, image=image, **top), compile_program(SUBJECT))
+    return lambda tests, **top: tine.run("--tests", write_list(folder, tests, **{"image": image} | top), compile_program(SUBJECT))
 
 
 def test_after_finds_the_files_in_the_order_of_their_ages(run_list):
@@ -34,6 +34,17 @@ def test_after_dates_no_file_with_a_time_that_before_has_used(run_list):
     for name in tests:
         first, second = (int(line.split()[-2]) for line in ran.files[f"{name}/stdout.log"].splitlines())
         assert first < second, ran
+
+
+def test_the_clock_of_after_goes_on_from_that_of_before(run_list):
+    """X20. The files of the earlier parts are dated in between."""
+    waits = {"brief": "", "days": "perl -e 'sleep 300000';"}
+    tests = {name: {"before": f"{wait} date >made; date +%s", "args": ["write=log,7"]} for name, wait in waits.items()}
+    ran = run_list(tests, image=str(image_of("date", "perl", "stat")), after="stat -c %Y made log; date +%s")
+    assert ran.code == 0, ran
+    for name in tests:
+        times = list(map(int, ran.files[f"{name}/stdout.log"].split()))
+        assert len(times) == 4 and times == sorted(set(times)) and times[-1] - times[0] < 60, ran
 
 
 @pytest.mark.parametrize("evidence", [{"logs": ["sum"]}, {"expect": {"sum": "old"}}])

@@ -10,7 +10,7 @@ add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                process/clocks.cc process/dispatch.cc process/exec.cc process/futex.cc process/identity_calls.cc
                process/life_calls.cc process/loader.cc process/machine.cc process/main_loop.cc process/process.cc
                process/scheduler.cc process/signal_calls.cc process/signal_frames.cc process/signals.cc
-               process/pauses.cc process/stopwatch.cc process/timer.cc process/turns.cc process/wait_calls.cc
+               process/pauses.cc process/start_of_clock.cc process/stopwatch.cc process/timer.cc process/turns.cc process/wait_calls.cc
                files/attribute_calls.cc files/contents.cc files/dates.cc files/descriptor_calls.cc files/descriptors.cc
                files/devices.cc files/disk_files.cc files/epoll.cc files/event_files.cc files/file.cc files/file_view.cc files/images.cc
                files/inode.cc files/line_discipline.cc files/locks.cc files/missing_files.cc files/name_calls.cc

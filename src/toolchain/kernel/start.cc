@@ -14,6 +14,7 @@
 #include "toolchain/kernel/process/main_loop.h"
 #include "toolchain/kernel/process/pauses.h"
 #include "toolchain/kernel/process/scheduler.h"
+#include "toolchain/kernel/process/start_of_clock.h"
 
 namespace tine::kernel {
 
@@ -24,20 +25,6 @@ namespace {
 using abi::command::kKernelAddress;
 
 [[gnu::section(".header"), gnu::used]] constexpr abi::command::KernelHeader kHeader;
-
-constexpr Nanoseconds kTimeSinceBoot = 1000 * kSecond;
-// What `before` left may hold times of its own clock, as Python's cache does, and `after` must not meet those again.
-constexpr Nanoseconds kTimeUntilAfter = 12 * 3600 * kSecond;
-
-void StartClock() {
-  // Many tests seed themselves from the second. So seeds seldom share one, and it has only just begun.
-  const std::uint64_t chance = Mix(Mix(0, launch().seed), 0);
-  const Nanoseconds fraction = (chance >> 32) % (kSecond / 20);
-  const Nanoseconds seconds = chance % (1 << 26) * kSecond;  // About two years.
-  test_clock.now = kEarliestStart + seconds + fraction;
-  test_clock.boot = test_clock.now - kTimeSinceBoot - (seconds + fraction) % (3600 * kSecond);
-  if ((launch().options & abi::command::kIsAfterBench) != 0) test_clock.now += kTimeUntilAfter;
-}
 
 Inherited FirstInheritance() {
   Inherited first{.folder = RootFolder(), .name = "tine"};

@@ -11,10 +11,6 @@ using Nanoseconds = std::uint64_t;
 inline constexpr Nanoseconds kSecond = 1'000'000'000;
 inline constexpr Nanoseconds kNever = ~Nanoseconds{0};
 
-// The starts of 2033 and 2034. The clock starts after real files' times, since caches such as Python's hold those exactly.
-inline constexpr Nanoseconds kLatestDateOfImage = 1'988'150'400 * kSecond;
-inline constexpr Nanoseconds kEarliestStart = 2'019'686'400 * kSecond;
-
 struct Clock {
   Nanoseconds now = 0;    // Deadlines go by it.
   Nanoseconds boot = 0;   // The zero of the monotonic clocks.

@@ -8,6 +8,7 @@
 #include "toolchain/kernel/files/outputs.h"
 #include "toolchain/kernel/process/process.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/start_of_clock.h"
 
 namespace tine::kernel {
 namespace {
@@ -20,6 +21,7 @@ constexpr std::uint64_t kTicksToFindHang = 16 << 20;
 [[noreturn]] void SendEnd(Ending ending, std::uint32_t status, std::string_view reason) {
   const bool has_timed_out = ending == Ending::kTimedOut;
   ReportMissingFiles();
+  if (!has_timed_out) PassClockOn();
   SendOutputs(/*without_mapped=*/has_timed_out);
   const abi::command::End end = {ending,       status,
                                  tally.calls,  has_timed_out ? tally.ticks_at_last_call : tally.ticks,

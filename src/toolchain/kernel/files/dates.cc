@@ -15,15 +15,13 @@ constexpr std::uint64_t kMostComparedBytes = 4 * kMiB;
 
 constinit Nanoseconds last_change = 0;
 
-// In order, and each once.
-const std::vector<Nanoseconds>& LateTimes() {
-  static const std::vector<Nanoseconds> times = TimesInImagesAfter(kLatestDateOfImage);
-  return times;
-}
-
-Nanoseconds GapOfLateDates() {
-  return std::min(kSecond, (kEarliestStart - kLatestDateOfImage) / (LateTimes().size() + 1));
-}
+struct LateDates {
+  Nanoseconds latest_true = kNever;
+  std::vector<Nanoseconds> times;  // Those that are later, in order and each once.
+  Nanoseconds begin = 0;
+  Nanoseconds gap = 1;
+};
+constinit LateDates late;
 
 // Those that went in the second of the last change, each with its file's last change.
 std::map<std::pair<std::uint64_t, std::string>, Nanoseconds>& NamesGone() {
@@ -62,16 +60,20 @@ std::uint64_t FingerprintOf(const Contents& contents) {
 
 }  // namespace
 
+void DateLateFiles(Nanoseconds latest_true, Nanoseconds begin, Nanoseconds end) {
+  late = {latest_true, TimesInImagesAfter(latest_true), begin};
+  late.gap = std::min(kSecond, (end - begin) / (late.times.size() + 1));
+}
+
 Nanoseconds DateOfImageTime(Nanoseconds time) {
-  if (time <= kLatestDateOfImage) return time;
-  return kLatestDateOfImage + (std::ranges::upper_bound(LateTimes(), time) - LateTimes().begin()) * GapOfLateDates();
+  if (time <= late.latest_true) return time;
+  return late.begin + (std::ranges::upper_bound(late.times, time) - late.times.begin()) * late.gap;
 }
 
 Nanoseconds ImageTimeOfDate(Nanoseconds date) {
-  if (date <= kLatestDateOfImage) return date;
-  const std::uint64_t rank = (date - kLatestDateOfImage - 1) / GapOfLateDates();
-  if (rank < LateTimes().size()) return LateTimes()[rank];
-  return std::max(date, NewestTimeInImages() + 1);
+  if (date <= late.begin) return date;
+  const std::uint64_t rank = (date - late.begin - 1) / late.gap;
+  return rank < late.times.size() ? late.times[rank] : std::max(date, NewestTimeInImages() + 1);
 }
 
 Nanoseconds DateChange() {

@@ -9,8 +9,9 @@ namespace tine::kernel {
 
 class Inode;
 
-// A file has the time that it has in its image. But those that are later than kLatestDateOfImage are brought back to just
-// after that, in order, so that the clock starts after all of them.
+// A file has the time that it has in its image, up to `latest_true`. Later ones are dated between `begin` and `end`, in
+// order, so that the clock can start after all of them.
+void DateLateFiles(Nanoseconds latest_true, Nanoseconds begin, Nanoseconds end);
 Nanoseconds DateOfImageTime(Nanoseconds time);
 Nanoseconds ImageTimeOfDate(Nanoseconds date);
 

@@ -10,9 +10,10 @@ namespace {
 
 Address IndexOf(int image) { return kImageIndexes + image * kImageIndexSpacing; }
 Address PresenceOf(int image) { return IndexOf(image) + abi::kMostImageIndexBytes; }
-const abi::ImageHeader& HeaderOf(int image) { return *reinterpret_cast<const abi::ImageHeader*>(IndexOf(image)); }
 
 }  // namespace
+
+const abi::ImageHeader& HeaderOf(int image) { return *reinterpret_cast<const abi::ImageHeader*>(IndexOf(image)); }
 
 void MapImages() {
   for (int image = 0; image < static_cast<int>(launch().image_count); ++image) {

@@ -13,6 +13,7 @@ Nanoseconds NewestTimeInImages();
 // In order, and each once.
 std::vector<Nanoseconds> TimesInImagesAfter(Nanoseconds time);
 
+const abi::ImageHeader& HeaderOf(int image);
 const abi::ImageEntry& EntryOf(int image, std::uint64_t number);
 std::string_view TextOf(int image, std::uint64_t offset, std::uint64_t size);
 

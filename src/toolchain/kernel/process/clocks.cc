@@ -2,6 +2,7 @@
 
 #include <sys/time.h>
 #include <sys/times.h>
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/signals.h"
 #include "toolchain/kernel/process/stopwatch.h"
@@ -67,7 +68,8 @@ CallResult Times(User<tms> times) {
 }
 
 CallResult ClockNanosleep(int clock, int flags, User<timespec> time, User<timespec> left) {
-  if (TRY(CounterOf(clock)) != &test_clock.now) return Error(ENOTSUP);
+  if (clock == CLOCK_THREAD_CPUTIME_ID) return Error(ENOTSUP);
+  if (TRY(CounterOf(clock)) != &test_clock.now) FailAsUnsupported("slept on a clock of processor time");
   const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
   const Nanoseconds given = TRY(ToNanoseconds(TRY(time.Load())));
   SetDeadline(is_absolute ? TRY(TimeUntil(clock, given)) : given);
@@ -128,7 +130,10 @@ void OnPosixTimer(Process& process, int id, const sigevent& event, std::uint64_t
 CallResult TimerCreate(int clock, User<sigevent> wanted, User<int> result) {
   Process& process = ThisProcess();
   const Nanoseconds* const counter = TRY(CounterOf(clock));
-  if (counter != &test_clock.now && counter != &process.run_time) return Error(ENOTSUP);
+  const auto is_of = [counter](const Thread* thread) { return counter == &thread->run_time; };
+  if (counter != &test_clock.now && counter != &process.run_time && std::ranges::none_of(process.threads, is_of)) {
+    FailAsUnsupported("made a timer on the processor time of another process");
+  }
   const int id = process.posix_timers.empty() ? 0 : process.posix_timers.rbegin()->first + 1;
   const sigevent event = wanted ? TRY(wanted.Load()) : sigevent{.sigev_value = {id}, .sigev_signo = SIGALRM};
   if (event.sigev_notify != SIGEV_NONE && (event.sigev_signo <= 0 || event.sigev_signo > kLastSignal))

@@ -42,6 +42,10 @@ void EndThread(Thread& thread) {
   ReleaseFutexes(thread);
   thread.has_ended = true;
   thread.call = {};
+  for (auto& [id, posix] : thread.process->posix_timers) {
+    static constexpr Nanoseconds kStoppedClock = 0;
+    if (posix.timer->GoesBy(thread.run_time)) posix.timer = std::make_unique<Timer>(nullptr, kStoppedClock);
+  }
   std::erase(thread.process->threads, &thread);
 }
 
@@ -152,6 +156,7 @@ void EndTestIfFirstProcessHas() {
 siginfo_t DescribeChange(const Process& process, int wait_status) {
   siginfo_t info = SignalFrom(process, SIGCHLD, CLD_EXITED);
   info.si_status = WEXITSTATUS(wait_status);
+  info.si_utime = static_cast<clock_t>(process.run_time / (kSecond / 100));
   if (WIFCONTINUED(wait_status)) {
     info.si_code = CLD_CONTINUED;
     info.si_status = SIGCONT;

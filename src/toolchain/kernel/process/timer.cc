@@ -28,7 +28,7 @@ bool Timer::AnyIsSet() { return !set_timers.empty(); }
 Nanoseconds Timer::NextExpiry() {
   Nanoseconds next = kNever;
   for (const Timer* timer : set_timers) {
-    if (&timer->clock_ == &test_clock.now) next = std::min(next, timer->expiry_);
+    if (timer->GoesBy(test_clock.now)) next = std::min(next, timer->expiry_);
   }
   return next;
 }

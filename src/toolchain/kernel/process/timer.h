@@ -21,6 +21,7 @@ class Timer {
   ~Timer() { Set({}); }
   Timer(const Timer&) = delete;
 
+  bool GoesBy(const Nanoseconds& clock) const { return &clock == &clock_; }
   Setting Get() const;
   // Returns the old setting.
   Setting Set(Setting setting);
