@@ -64,6 +64,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [How a command joins a list](commands-in-lists.md)
 - [Steps around a bench](steps-around-a-bench.md)
 - [A kernel for commands](command-kernel.md)
+- [The time that a command's work takes](time-of-work.md)
 - [Commands on a cluster: long files, checkpoints and large images](commands-on-a-cluster.md)
 
 **Memory and joins**

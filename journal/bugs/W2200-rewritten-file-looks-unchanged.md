@@ -15,4 +15,4 @@ Moving the clock at the end of every process would be simpler, but `sleep 2` cou
 
 **Test:** `test_a_file_that_is_written_again_after_a_program_is_newer_by_whole_seconds` and `test_the_dates_of_files_spend_neither_a_sleep_nor_a_limit` in `tests/linux_commands/test_kernel.py`.
 
-**Cost:** A script that times itself finds up to a second for each program that wrote a file. Two versions may still have one second, as on a very fast machine, if no process ends alone between them or the second is written under a near deadline.
+**Cost:** That fix caused [W2431](W2431-a-script-that-times-itself.md), and missed a file that one process writes twice. [W3112](W3112-changes-do-not-date-files.md) has replaced it.

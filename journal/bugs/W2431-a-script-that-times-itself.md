@@ -1,6 +1,6 @@
 # W2431: a script of many short programs can overrun a limit that it checks itself
 
-**Status:** a limit
+**Status:** fixed
 
 **Found by:** an independent tester of verdicts.
 
@@ -8,10 +8,8 @@
 
 **Cause:** Since [W2200](W2200-rewritten-file-looks-unchanged.md), the clock moves on by up to a second for each program that ends alone and is followed by a change to a file. The kernel does not know of a limit that a script only computes.
 
-**Fix:** None. The work of a process that is alone is not counted, so the kernel cannot tell a short program from a long one. Dating files ahead of the clock would have `make` warn of a skewed clock, and leaving the clock alone made tests pass wrongly.
+**Fix:** By [W3113](W3113-work-takes-no-time.md), a program costs 1.5 ms. The calendar steps only for a file that may be cached, and for a script that reads the calendar, at most eight times in brief rounds.
 
-**Test:** `test_the_dates_of_files_spend_neither_a_sleep_nor_a_limit` in `tests/linux_commands/test_kernel.py` covers the limits that the kernel knows. `timeout`, `ulimit -t`, a sleeping watchdog, a polling loop and Python's `subprocess.run(timeout=...)` all gave Linux's verdict.
+**Test:** `test_a_script_that_checks_its_own_time_at_the_end_finds_no_second_for_each_file` in `tests/linux_commands/test_clock.py`.
 
-**Cost:** none.
-
-**Why it is a limit:** A command's clock is invented, and [kernel.md](../../docs/kernel.md#threads-and-time) says so with this very case. Give such a limit with the list's `timeout`.
+**Cost:** A round of over 0.1 s that changes such a file may still take up to a second of the calendar.

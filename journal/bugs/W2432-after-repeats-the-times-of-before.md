@@ -15,4 +15,4 @@ Passing on the time at which `before` ended would be exact, but what is saved of
 
 **Test:** `test_after_dates_no_file_with_a_time_that_before_has_used` in `tests/linux_commands/test_steps_ages_and_links.py`.
 
-**Cost:** To `after`, the bench's files look up to thirteen hours old, where it was one. The clock still goes backwards after a `before` that sleeps for over twelve hours, or runs some 43,000 programs.
+**Cost:** The clock still went backwards after a `before` of over twelve hours. Since [W3111](W3111-host-dates-change-a-commands-stimulus.md) a step's clock follows only its seed and its work, so `before` now passes on the second in which it ended, and `after` goes on from there. `test_the_clock_of_after_goes_on_from_that_of_before` shows it.

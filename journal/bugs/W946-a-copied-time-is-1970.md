@@ -14,4 +14,4 @@
 
 **Test:** `test_a_bench_that_copies_a_files_time_fails_by_name_if_it_has_an_after`.
 
-**Cost:** A bench that means that very time fails too. A time that it computes from that one is taken at its word.
+**Cost:** A bench that means a time in 1970 fails too, since any in that year may have been computed from a file's.

@@ -139,6 +139,11 @@ def test_a_soak_of_short_programs_loses_no_second_to_their_files(now, texts_of):
     assert int(texts_of({"t": {"command": ["bash", "-c", soak]}})["t"]) > 40
 
 
+def test_a_script_that_checks_its_own_time_at_the_end_finds_no_second_for_each_file(texts_of):
+    script = "for i in $(seq 100); do seq 3 >f; [ -s f ]; cat f >g; done; echo $SECONDS"
+    assert int(texts_of({"t": {"command": ["bash", "-c", script]}})["t"]) < 12
+
+
 @pytest.mark.parametrize("write", ["open('config.py', 'w').write(text)", "os.remove('config.py'); open('config.py', 'w').write(text)",
                                    "open('new', 'w').write(text); os.rename('new', 'config.py')"])
 def test_a_module_that_one_process_writes_again_is_loaded_again(write, texts_of, folder):
@@ -146,6 +151,20 @@ def test_a_module_that_one_process_writes_again_is_loaded_again(write, texts_of,
     (folder / "driver.py").write_text(f"import config, importlib, os\nfor width in range(4):\n  text = f'WIDTH = {{width}}'; {write}\n"
                                       "  print(importlib.reload(config).WIDTH)\n")
     assert texts_of({"t": "python3 driver.py"})["t"].split() == list("0123")
+
+
+@pytest.mark.xfail(strict=True, reason="W3590: the work before a reading of the clock decides its second")
+def test_a_test_that_seeds_itself_from_the_clock_keeps_its_stimulus_when_its_build_takes_longer(texts_of, laps):
+    texts = texts_of({name: {"command": f"{laps} time {turns} >/dev/null; date +%s # {{seed}}", "seeds": [7]}
+                      for name, turns in (("brief", 1000), ("long", 130_000_000))})
+    assert len(texts) == 2 and len(set(texts.values())) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="W3591: between surveys, a lap that makes a call is taken to be as long as the survey's")
+@pytest.mark.parametrize("turns", [[10**5] * 1300 + [2 * 10**8], [2 * 10**8, 4 * 10**7]])
+def test_a_lap_that_is_unlike_those_before_it_is_timed_within_a_factor_of_two(turns, texts_of, laps):
+    last = numbers(texts_of({"t": {"command": [laps, "monotonic", *(f"{count}w" for count in turns)]}})["t"])[-1]
+    assert 0.5 < last / (TICK * turns[-1]) < 2
 
 
 def test_a_timer_goes_by_a_threads_processor_time_and_may_outlive_it(texts_of, folder):

@@ -4,6 +4,8 @@ import os
 import random
 import time
 
+import pytest
+
 from harness.images import image_of
 from harness.listed import SUBJECT, by_name, write_list
 
@@ -55,7 +57,7 @@ def generate(rng, linux):
         old, any_name = rng.choice(own), rng.choice(NAMES)
         orders.append(rng.choice([
             f"write={any_name},1", f"append={old},2", f"rename={old},{any_name}", f"rename={old},{any_name}", f"open={old}",
-            f"touch={old}", f"touch={old},{rng.randrange(1, 4) * 100_000}", f"fork=1,write=child{of_children},3"]))
+            f"touch={old}", f"touch={old},{rng.randrange(1, 4) * 100_000_000}", f"fork=1,write=child{of_children},3"]))
         of_children += orders[-1].startswith("fork")
         linux.obey(orders[-1])
     if rng.random() < 0.5:
@@ -112,10 +114,11 @@ int main() {
 }"""
 
 
-def test_a_bench_that_copies_a_files_time_fails_by_name_if_it_has_an_after(tine, tmp_path, compile_program):
-    """W946."""
+@pytest.mark.parametrize("later", ["", " + std::chrono::hours(30)"])
+def test_a_bench_that_copies_a_files_time_fails_by_name_if_it_has_an_after(later, tine, tmp_path, compile_program):
+    """W946 and X20."""
     listed = write_list(tmp_path, {"early": {"before": "true"}, "late": {"after": "true"}}, image=str(image_of("stat")))
-    ran = tine.run("--tests", listed, compile_program(COPIES_A_TIME))
+    ran = tine.run("--tests", listed, compile_program(COPIES_A_TIME.replace('time("c")', f'time("c"){later}')))
     told = by_name(tine, ran.result["run"])
     assert told["early"]["verdict"] == "passed"
     assert told["late"]["verdict"] == "failed" and "/d to the start of 1970" in told["late"]["reason"]

@@ -14,6 +14,8 @@ using abi::PassedName;
 
 // A program that asks for the time, and gives it to a file, may have lost the fraction of a second.
 constexpr std::time_t kSecondsOfNow = 2;
+// Each file's time reads as zero, so a time that is this near to it was computed from a file's. The node refuses zero.
+constexpr std::time_t kSecondsOf1970 = 365L * 24 * 3600;
 constexpr std::time_t kLastSecond = 9'000'000'000;  // Its nanoseconds fit in 63 bits.
 
 struct Age {
@@ -48,6 +50,7 @@ void DateAt(std::string_view path, timespec time) {
   if (!ages.made()) return;
   const std::time_t now = TimeNow().tv_sec;
   if (time.tv_sec <= now && time.tv_sec >= now - kSecondsOfNow) return DateNow(path);
+  if (time.tv_sec < kSecondsOf1970) time = {};
   const PrivateString ns =
       NumberText(std::clamp<std::time_t>(time.tv_sec, 0, kLastSecond) * 1'000'000'000 + time.tv_nsec);
   Date(path, time.tv_sec < now ? PassedName::kPast + ns : ns);

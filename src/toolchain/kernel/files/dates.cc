@@ -12,8 +12,10 @@ namespace tine::kernel {
 namespace {
 
 constexpr std::uint64_t kMostComparedBytes = 4 * kMiB;
+constexpr Nanoseconds kBriefRound = kSecond / 10;
 
 constinit Nanoseconds last_change = 0;
+constinit int spare_steps = 8;
 
 struct LateDates {
   Nanoseconds latest_true = kNever;
@@ -29,18 +31,26 @@ std::map<std::pair<std::uint64_t, std::string>, Nanoseconds>& NamesGone() {
   return names;
 }
 
-// A loop that runs until some time would lose a second in each round. If its work was counted, it needs no step.
-bool IsInTimedLoop(Nanoseconds since) {
-  return std::ranges::any_of(AllProcesses(), [&](const auto& entry) {
-    return !entry.second->has_ended() && entry.second->last_read_calendar > since;
-  });
+// By a process that is still running. Zero if none has.
+Nanoseconds LastReadingOfCalendar() {
+  Nanoseconds last = 0;
+  for (const auto& [id, process] : AllProcesses()) {
+    if (!process->has_ended()) last = std::max(last, process->last_read_calendar);
+  }
+  return last;
 }
 
-// `since` is the date of the file's last change.
+// `since` is the date of the file's last change. A script that times itself would lose a second in each round of a loop.
+// So its rounds are counted, and brief ones share their second, as on Linux: at once if each reads the calendar, and
+// otherwise after the first few.
 void StepCalendar(Nanoseconds since) {
-  if (IsInTimedLoop(since)) {
-    CountNextSecond();
-    if (LastUncountedWork() + test_clock.steps < since) return;
+  if (const Nanoseconds reading = LastReadingOfCalendar(); reading != 0) {
+    const bool is_polled = reading > since;
+    const Nanoseconds longest = is_polled ? kSecond : kBriefRound;
+    CountWorkFor(longest);
+    const bool is_brief = LastUncountedWork() + test_clock.steps < since && Today() - since < longest;
+    if (is_brief && (is_polled || spare_steps == 0)) return;
+    if (is_brief) --spare_steps;
   }
   if (Today() / kSecond == last_change / kSecond) test_clock.steps += kSecond - Today() % kSecond;
 }

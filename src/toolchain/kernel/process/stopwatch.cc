@@ -80,8 +80,8 @@ void NoteOtherCall() {
   if (std::exchange(quiet, nullptr) != nullptr) PlanCounting();
 }
 
-void CountNextSecond() {
-  count_for_files_until = work + kSecond;
+void CountWorkFor(Nanoseconds time) {
+  count_for_files_until = std::max(count_for_files_until, work + time);
   PlanCounting();
 }
 

@@ -39,8 +39,8 @@ class Stopwatch {
 void NoteReadingOfClock();
 // It begins a call that does more than manage its memory.
 void NoteOtherCall();
-// The next second of work is to be counted, whoever reads the clock.
-void CountNextSecond();
+// So much of the coming work is to be counted, whoever reads the clock.
+void CountWorkFor(Nanoseconds time);
 
 // How much more work is to be counted, even if its thread is alone.
 Nanoseconds TimeToCount();
