@@ -26,15 +26,15 @@ The cost is processor time as a multiple of native, by `make bench-commands`. It
 
 | Flow | Native seconds | 0.7.0 | Count | Charge | Sample |
 |---|---|---|---|---|---|
-| Icarus, one simulation under bash | 2.1 | 1.02 to 1.03 (0) | 1.14 to 1.14 (123) | 1.02 to 1.02 (0) | 1.14 to 1.14 (123) |
+| Icarus, one simulation under bash | 2.1 | 1.02 to 1.03 (0) | 1.14 (123) | 1.02 (0) | 1.14 (123) |
 | Icarus, 100 short simulations under bash | 1.9 | 2.12 to 2.18 (23) | 3.06 to 3.23 (79) | 2.17 to 2.32 (23) | 3.05 to 3.14 (79) |
-| GHDL, one simulation | 3.6 | 1.16 to 1.17 (0) | 1.17 to 1.18 (124) | 1.16 to 1.16 (0) | 1.17 to 1.17 (124) |
+| GHDL, one simulation | 3.6 | 1.16 to 1.17 (0) | 1.17 to 1.18 (124) | 1.16 (0) | 1.17 (124) |
 | Python 3.11, which dates its log | 6.1 | 1.00 to 1.11 (6) | 1.75 to 1.88 (2278) | 0.99 to 1.12 (6) | 1.17 to 1.29 (449) |
 | cocotb, one simulation that logs | 5.6 | 1.96 to 2.02 (14) | 2.25 to 2.32 (933) | 1.95 to 2.01 (14) | 2.30 to 2.37 (410) |
-| cocotb, three short ones | 4.8 | 1.68 to 1.72 (29) | 2.56 to 2.60 (522) | 1.70 to 1.70 (29) | 2.56 to 2.61 (522) |
+| cocotb, three short ones | 4.8 | 1.68 to 1.72 (29) | 2.56 to 2.60 (522) | 1.70 (29) | 2.56 to 2.61 (522) |
 | make and gcc, ten files in turn | 9.2 | 1.71 to 1.80 (2) | 2.58 to 2.60 (1132) | 1.74 to 1.80 (2) | 2.16 to 2.19 (549) |
-| Perl, which dates its log | 4.4 | 0.96 to 0.96 (0) | 1.40 to 1.40 (1015) | 1.00 to 1.07 (0) | 1.15 to 1.28 (431) |
-PICOROW
+| Perl, which dates its log | 4.4 | 0.96 (0) | 1.40 (1015) | 1.00 to 1.07 (0) | 1.15 to 1.28 (431) |
+| PicoRV32's `make test`, one round | 22.9 | 1.01 (1) | not run | not run | 1.03 (125) |
 
 Sample has Count's answers at about a third of its added cost on long flows that log, and at half for a build. It gains nothing on tests of a few seconds, which are mostly counted. Its price is [W3591](bugs/W3591-an-unusual-lap-is-mistimed.md).
 
