@@ -50,7 +50,7 @@ for round in range(8000):
 
 FLOWS = {
     "Icarus, one simulation under bash": ("vvp", "bash -c './run.sh +cycles=600000'"),
-    "Icarus, 100 short simulations under bash": ("vvp", "bash -c 'for i in $(seq 100); do ./run.sh +seed=$i >log; grep -q PASSED log; done'"),
+    "Icarus, 100 short simulations under bash": ("vvp", "bash -c 'for i in $(seq 100); do ./run.sh +seed=$i >log; grep PASS log; done'"),
     "GHDL, one simulation": ("ghdl", "./run.sh -gcycles=200000"),
     "cocotb, one simulation that logs": ("cocotb", COCOTB + "6000"),
     "cocotb, three short ones": ("cocotb", f"for i in 1 2 3; do {COCOTB}600; done"),
@@ -80,7 +80,7 @@ def run_round(source: Path, command: str, kernels: list[Path], processor: int) -
         own = Path(scratch) / "flow.img"
         subprocess.run([TINE, "image", "-o", own, folder], check=True, capture_output=True)
         options = [*(f"--image={image}" for image in (tools_image(), conda_image(), own)), f"--in={folder}", f"--env=PATH={PATH}"]
-        runners = [[], *([str(RUN_COMMAND), f"--kernel={kernel.absolute()}", *options, "--"] for kernel in kernels)]
+        runners: list[list[str]] = [[], *([str(RUN_COMMAND), f"--kernel={kernel.absolute()}", *options, "--"] for kernel in kernels)]
         runs = [pool.submit(seconds_of, [*runner, "sh", "-ec", command], folder, processor) for runner in runners]
         return [run.result() for run in runs]
 

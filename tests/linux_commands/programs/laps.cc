@@ -27,7 +27,10 @@ std::int64_t Read(std::string_view clock) {
     return (usage.ru_utime.tv_sec * kSecond) + (usage.ru_utime.tv_usec * 1000);
   }
   timespec time{};
-  clock_gettime(clock == "calendar" ? CLOCK_REALTIME : clock == "thread" ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC, &time);
+  clock_gettime(clock == "calendar" ? CLOCK_REALTIME
+                : clock == "thread" ? CLOCK_THREAD_CPUTIME_ID
+                                    : CLOCK_MONOTONIC,
+                &time);
   return (time.tv_sec * kSecond) + time.tv_nsec;
 }
 

@@ -40,9 +40,9 @@ Nanoseconds LastReadingOfCalendar() {
   return last;
 }
 
-// `since` is the date of the file's last change. A script that times itself would lose a second in each round of a loop.
-// So its rounds are counted, and brief ones share their second, as on Linux: at once if each reads the calendar, and
-// otherwise after the first few.
+// `since` is the date of the file's last change. A script that times itself would lose a second in each round of a
+// loop. So its rounds are counted, and brief ones share their second, as on Linux: at once if each reads the calendar,
+// and otherwise after the first few.
 void StepCalendar(Nanoseconds since) {
   if (const Nanoseconds reading = LastReadingOfCalendar(); reading != 0) {
     const bool is_polled = reading > since;

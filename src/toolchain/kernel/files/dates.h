@@ -15,8 +15,8 @@ void DateLateFiles(Nanoseconds latest_true, Nanoseconds begin, Nanoseconds end);
 Nanoseconds DateOfImageTime(Nanoseconds time);
 Nanoseconds ImageTimeOfDate(Nanoseconds date);
 
-// Python's cache and many scripts compare files' times in whole seconds, and work that was not counted took no time. So a
-// change to a file that may have been cached first steps the calendar to a later second than the last change had.
+// Python's cache and many scripts compare files' times in whole seconds, and work that was not counted took no time. So
+// a change to a file that may have been cached first steps the calendar to a later second than the last change had.
 struct CacheSigns {
   bool may_be_cached() const { return was_read && was_asked_its_time; }
 

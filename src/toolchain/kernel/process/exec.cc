@@ -68,7 +68,8 @@ void LeaveOldProgram(Process& process, Thread& thread) {
   process.has_run_program = true;
   process.has_asked_time_of_file = false;
   process.holds_parent = false;
-  // Within the call, since a timeout is replayed by its count of calls, and a mapping decides whether a file is delivered.
+  // Within the call, since a timeout is replayed by its count of calls, and a mapping decides whether a file is
+  // delivered.
   if (process.space.use_count() == 1) return process.space->DropWriters();
   process.space = std::make_shared<AddressSpace>();
   ForkHostProcess(*process.space);

@@ -12,7 +12,8 @@
 namespace tine::kernel {
 namespace {
 
-// The starts of 2033 and 2034. The clock starts after real files' times, since caches such as Python's hold those exactly.
+// The starts of 2033 and 2034. The clock starts after real files' times, since caches such as Python's hold those
+// exactly.
 constexpr Nanoseconds kLatestTrueDate = 1'988'150'400 * kSecond;
 constexpr Nanoseconds kEarliestStart = 2'019'686'400 * kSecond;
 constexpr Nanoseconds kLeastTimeSinceBoot = 1000 * kSecond;
@@ -34,7 +35,8 @@ Nanoseconds EndOfBefore(int image) {
   return 0;
 }
 
-// The last image has what the earlier parts left. That is dated between the two steps, which have a second for each file.
+// The last image has what the earlier parts left. That is dated between the two steps, which have a second for each
+// file.
 void GoOnFromBefore() {
   const int last = static_cast<int>(launch().image_count) - 1;
   Nanoseconds newest_packed = 0;

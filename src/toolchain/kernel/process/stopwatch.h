@@ -8,8 +8,9 @@ namespace tine::kernel {
 
 // Decides how to time the work from each reading of one program to its next, which is a lap.
 //
-// A survey counts whole laps. Between surveys only the start of each lap is counted, and one that outlasts that is taken
-// to be as long as the survey's were. So a simulator that dates each line of its log runs at nearly its own speed.
+// A survey counts whole laps. Between surveys only the start of each lap is counted, and one that outlasts that is
+// taken to be as long as the survey's were. So a simulator that dates each line of its log runs at nearly its own
+// speed.
 class Stopwatch {
  public:
   // `work` is the time of all the test's work so far.
@@ -45,7 +46,8 @@ void CountWorkFor(Nanoseconds time);
 // How much more work is to be counted, even if its thread is alone.
 Nanoseconds TimeToCount();
 void NoteWork(Nanoseconds time);
-// Before a thread runs with no count. Gives the time that this is taken to cost, which is 0 until a reading has come again.
+// Before a thread runs with no count. Gives the time that this is taken to cost, which is 0 until a reading has come
+// again.
 Nanoseconds BeginUncountedWork();
 // The clock as it stood at the last such.
 Nanoseconds LastUncountedWork();
