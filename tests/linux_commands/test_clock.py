@@ -56,6 +56,12 @@ def test_the_clock_and_entropy_follow_the_tests_seed_and_nothing_else(texts_of, 
     assert len({int(lines[0]) // SECOND for lines in nights[0]}) == 3
 
 
+def test_different_seeds_start_in_different_seconds(texts_of):
+    """W3500."""
+    texts = texts_of({"t": {"command": "date +%s # {seed}", "seeds": 300}})
+    assert len(set(texts.values())) == 300
+
+
 def test_files_keep_their_order_before_the_clock_and_true_times_stay(texts_of, folder):
     rng = random.Random(1)
     for number, when in enumerate(rng.choices([rng.randrange(4 * 10**18) for _ in range(25)], k=40)):

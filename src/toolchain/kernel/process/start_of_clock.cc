@@ -50,9 +50,10 @@ void GoOnFromBefore() {
 }  // namespace
 
 void StartClock() {
-  // Many tests seed themselves from the second. So seeds seldom share one, and it has only just begun.
-  const std::uint64_t chance = Mix(Mix(0, launch().seed), 0);
-  const Nanoseconds offset = chance % (1 << 26) * kSecond + (chance >> 32) % (kSecond / 20);  // Up to two years.
+  // Many tests seed themselves from the second. So seeds share one only if their low 26 bits are alike, and it has only
+  // just begun.
+  const std::uint64_t seconds = launch().seed * 0x9e37'79b9 % (1 << 26);  // Up to two years.
+  const Nanoseconds offset = seconds * kSecond + Mix(Mix(0, launch().seed), 0) % (kSecond / 20);
   test_clock.now = kEarliestStart + offset;
   test_clock.boot = test_clock.now - kLeastTimeSinceBoot - offset % (3600 * kSecond);
   IsAfterBench() ? GoOnFromBefore() : DateLateFiles(kLatestTrueDate, kLatestTrueDate, kEarliestStart);
