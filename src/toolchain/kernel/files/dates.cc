@@ -12,18 +12,18 @@ namespace tine::kernel {
 namespace {
 
 constexpr std::uint64_t kMostComparedBytes = 4 * kMiB;
+constexpr Nanoseconds kBriefRound = kSecond / 10;
 
 constinit Nanoseconds last_change = 0;
+constinit int spare_steps = 8;
 
-// In order, and each once.
-const std::vector<Nanoseconds>& LateTimes() {
-  static const std::vector<Nanoseconds> times = TimesInImagesAfter(kLatestDateOfImage);
-  return times;
-}
-
-Nanoseconds GapOfLateDates() {
-  return std::min(kSecond, (kEarliestStart - kLatestDateOfImage) / (LateTimes().size() + 1));
-}
+struct LateDates {
+  Nanoseconds latest_true = kNever;
+  std::vector<Nanoseconds> times;  // Those that are later, in order and each once.
+  Nanoseconds begin = 0;
+  Nanoseconds gap = 1;
+};
+constinit LateDates late;
 
 // Those that went in the second of the last change, each with its file's last change.
 std::map<std::pair<std::uint64_t, std::string>, Nanoseconds>& NamesGone() {
@@ -31,18 +31,26 @@ std::map<std::pair<std::uint64_t, std::string>, Nanoseconds>& NamesGone() {
   return names;
 }
 
-// A loop that runs until some time would lose a second in each round. If its work was counted, it needs no step.
-bool IsInTimedLoop(Nanoseconds since) {
-  return std::ranges::any_of(AllProcesses(), [&](const auto& entry) {
-    return !entry.second->has_ended() && entry.second->last_read_calendar > since;
-  });
+// By a process that is still running. Zero if none has.
+Nanoseconds LastReadingOfCalendar() {
+  Nanoseconds last = 0;
+  for (const auto& [id, process] : AllProcesses()) {
+    if (!process->has_ended()) last = std::max(last, process->last_read_calendar);
+  }
+  return last;
 }
 
-// `since` is the date of the file's last change.
+// `since` is the date of the file's last change. A script that times itself would lose a second in each round of a
+// loop. So its rounds are counted, and brief ones share their second, as on Linux: at once if each reads the calendar,
+// and otherwise after the first few.
 void StepCalendar(Nanoseconds since) {
-  if (IsInTimedLoop(since)) {
-    CountNextSecond();
-    if (LastUncountedWork() + test_clock.steps < since) return;
+  if (const Nanoseconds reading = LastReadingOfCalendar(); reading != 0) {
+    const bool is_polled = reading > since;
+    const Nanoseconds longest = is_polled ? kSecond : kBriefRound;
+    CountWorkFor(longest);
+    const bool is_brief = LastUncountedWork() + test_clock.steps < since && Today() - since < longest;
+    if (is_brief && (is_polled || spare_steps == 0)) return;
+    if (is_brief) --spare_steps;
   }
   if (Today() / kSecond == last_change / kSecond) test_clock.steps += kSecond - Today() % kSecond;
 }
@@ -62,16 +70,20 @@ std::uint64_t FingerprintOf(const Contents& contents) {
 
 }  // namespace
 
+void DateLateFiles(Nanoseconds latest_true, Nanoseconds begin, Nanoseconds end) {
+  late = {latest_true, TimesInImagesAfter(latest_true), begin};
+  late.gap = std::min(kSecond, (end - begin) / (late.times.size() + 1));
+}
+
 Nanoseconds DateOfImageTime(Nanoseconds time) {
-  if (time <= kLatestDateOfImage) return time;
-  return kLatestDateOfImage + (std::ranges::upper_bound(LateTimes(), time) - LateTimes().begin()) * GapOfLateDates();
+  if (time <= late.latest_true) return time;
+  return late.begin + (std::ranges::upper_bound(late.times, time) - late.times.begin()) * late.gap;
 }
 
 Nanoseconds ImageTimeOfDate(Nanoseconds date) {
-  if (date <= kLatestDateOfImage) return date;
-  const std::uint64_t rank = (date - kLatestDateOfImage - 1) / GapOfLateDates();
-  if (rank < LateTimes().size()) return LateTimes()[rank];
-  return std::max(date, NewestTimeInImages() + 1);
+  if (date <= late.begin) return date;
+  const std::uint64_t rank = (date - late.begin - 1) / late.gap;
+  return rank < late.times.size() ? late.times[rank] : std::max(date, NewestTimeInImages() + 1);
 }
 
 Nanoseconds DateChange() {
