@@ -34,6 +34,8 @@ struct ImageHeader {
 
 // An entry of this mode removes what earlier images have of its name. Only a node makes those, for a test's `after`.
 inline constexpr std::uint16_t kImageModeOfGone = 0160000;
+// Likewise, in place of S_IFREG: the file of an earlier image stays, with this entry's permissions and time.
+inline constexpr std::uint16_t kImageKindOfAmended = 0150000;
 
 // Entry 0 is the root folder, whose name is empty. The rest follow breadth first: the entries of the first folder, then
 // those of the second, and so on. Within a folder they are in ascending order of their names' bytes.
@@ -48,6 +50,17 @@ struct ImageEntry {
   // Files may share their contents, but are still separate files. An empty file's `start` is not looked at.
   std::uint64_t start = 0;
   std::uint64_t size = 0;
+};
+
+// If any file has holes, the text ends with an ImageHole for each, in ascending order, and then an ImageHoleList. A hole
+// is whole pages of the image, which are zeros. So a reader that ignores the list still has the right bytes.
+struct ImageHole {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+};
+struct ImageHoleList {
+  std::uint64_t count = 0;
+  std::array<char, 8> magic = {'\0', 'h', 'o', 'l', 'e', 's', '\0', '\0'};  // No name or target has a NUL.
 };
 
 static_assert(sizeof(ImageHeader) == 40 && sizeof(ImageEntry) == 32);

@@ -1,6 +1,8 @@
 // What the parts of a test that has steps tell each other of the file system, besides the contents of files.
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
@@ -15,6 +17,11 @@ struct PassedName {
     kLeadsTo = '>',   // The path is a link, and the target is the own path of the file that it led to as a step ended.
     kHardLink = 'h',  // The file has another name too. The target is the one that it had first.
     kDated = 't',     // A file's time, which replaces any earlier one: see below.
+    // These three come only with command::kTellsOfTree.
+    kMode = 'm',  // The permissions of a file or a folder, in octal.
+    kHole = 'o',  // Whole pages of a file: the first offset and the last plus one, with a space between.
+    // The path leads, by a link, to the folder whose outputs are named as if it were at the target.
+    kLinkedFolder = 'f',
   };
   // Later than the images and than each kDated before it; and as late as the last such. Any other date is nanoseconds
   // since 1970, no later than the images if they follow kPast; or the path that the file had when the bench began.
@@ -24,6 +31,17 @@ struct PassedName {
   Kind kind{};
   std::string_view path;    // Absolute.
   std::string_view target;  // Empty for kGone and kFolder.
+
+  // Of a kMode.
+  std::uint16_t mode() const {
+    std::uint16_t mode = 0;
+    for (const char digit : target) mode = (mode << 3 | (digit & 7)) & 07777;
+    return mode;
+  }
+  static std::array<char, 4> TargetOfMode(unsigned mode) {
+    const auto digit = [mode](int shift) { return static_cast<char>('0' + (mode >> shift & 7)); };
+    return {digit(9), digit(6), digit(3), digit(0)};
+  }
 
   void AppendTo(auto& text) const {
     text.push_back(static_cast<char>(kind));
@@ -39,7 +57,9 @@ struct PassedName {
     const PassedName change = {static_cast<Kind>(text[0]), text.substr(1, middle - 1),
                                text.substr(middle + 1, end - middle - 1)};
     const bool has_target = change.kind == Kind::kLink || change.kind == Kind::kLeadsTo ||
-                            change.kind == Kind::kHardLink || change.kind == Kind::kDated;
+                            change.kind == Kind::kHardLink || change.kind == Kind::kDated ||
+                            change.kind == Kind::kMode || change.kind == Kind::kHole ||
+                            change.kind == Kind::kLinkedFolder;
     const bool is_known = change.kind == Kind::kGone || change.kind == Kind::kFolder || has_target;
     if (!is_known || !change.path.starts_with('/') || change.target.empty() == has_target) {
       return std::nullopt;

@@ -8,7 +8,7 @@ set_target_properties(tine_starter PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_C
 tine_library(command SOURCES command_processes.cc command_run.cc image_index.cc image_memory.cc kernel_file.cc kernel_messages.cc
                              saved_pages.cc slot_files.cc starter_binary.S supervisor.cc
              LINKS tine_sandbox tine_tool)
-target_sources(tine_command PRIVATE image_layout.cc)
+target_sources(tine_command PRIVATE image_layout.cc image_stack.cc linked_folders.cc)
 add_dependencies(tine_command tine_starter)
 set(STARTER_BINARY ${CMAKE_CURRENT_BINARY_DIR}/tine_starter)
 set_source_files_properties(starter_binary.S PROPERTIES OBJECT_DEPENDS ${STARTER_BINARY}

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,6 +36,7 @@ struct CommandSpec {
   // Of the files under `folder` that it made or changed, only those are delivered whose names there match one of these,
   // by MatchesGlob. Without a list, all are.
   std::optional<std::vector<std::string>> outputs;
+  std::vector<std::string> named_files;  // Globs. See LinkedFolders.
 
   // It is stopped, as kTimedOut, when it has used that much processor time.
   std::optional<std::chrono::nanoseconds> timeout;
@@ -67,6 +69,7 @@ struct CommandOutcome {
   // Warnings that name the files that it looked for last, and never found. They are worth showing only if the test
   // fails, which the caller may decide by its text.
   std::vector<std::string> missing_files;
+  std::map<std::string, std::uint16_t> modes;  // Of outputs. Only with abi::command::kTellsOfTree, and not for a step.
   std::string passed_names;  // With abi::command::kPassesFilesOn: encoded abi::PassedNames.
   std::uint64_t calls = 0;   // Log this for kTimedOut.
   std::uint64_t ticks = 0;   // Those that were counted. Without `max_ticks`, a thread that is alone has none counted.

@@ -38,7 +38,9 @@ class Index {
 
   bool HasGoodContents(const abi::ImageEntry& entry) const {
     if (S_ISLNK(entry.mode)) return Text(entry.start, entry.size, abi::kMostImageTargetBytes).has_value();
-    if (!S_ISREG(entry.mode)) return entry.mode == abi::kImageModeOfGone;
+    if (!S_ISREG(entry.mode)) {
+      return entry.mode == abi::kImageModeOfGone || (entry.mode & S_IFMT) == abi::kImageKindOfAmended;
+    }
     return entry.size == 0 || (entry.start % abi::ImageAlignment(entry.size) == 0 && entry.start >= bytes_.size() &&
                                entry.start < header_.image_bytes && entry.size <= header_.image_bytes - entry.start);
   }

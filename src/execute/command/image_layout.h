@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "abi/image.h"
 #include "base/bytes.h"
 #include "base/error.h"
 
@@ -13,13 +14,14 @@ namespace tine {
 // A folder, a file or a symbolic link.
 struct ImageNode {
   std::uint16_t mode = 0;  // As st_mode.
-  // A folder's is not used: it gets that of the newest entry below it. So what comes and goes beside the files of an
-  // image, as in /tmp, changes neither the image nor its tests' clocks.
+  // A folder that has none gets that of its newest entry. That is for one which is only on the way to an image's
+  // files, so that what comes and goes beside them, as in /tmp, does not change the image.
   std::uint64_t time_ns = 0;
   std::map<std::string, ImageNode> entries;  // Of a folder.
   std::string target;                        // Of a link.
   std::uint64_t size = 0;                    // Of a file.
   std::size_t contents = 0;  // Of a file: the caller's number for its bytes. Equal ones are stored once.
+  std::vector<abi::ImageHole> holes;  // Of a file, from its start and in order. The same for equal `contents`.
 };
 
 struct ImageLayout {

@@ -23,6 +23,8 @@ class ImageMemory {
   // The range must lie within the image.
   Result<> Load(std::uint64_t offset, std::uint64_t size, const Reader& read);
 
+  // After LoadIndex. Of the rest, only what has been loaded is there.
+  ByteView bytes() const { return mapping_.bytes().first(image_bytes_); }
   std::uint64_t image_bytes() const { return image_bytes_; }
   std::uint64_t loaded_bytes() const { return loaded_bytes_; }  // The memory that it takes.
   const Fd& read_only_file() const { return read_only_file_; }

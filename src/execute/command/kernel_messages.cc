@@ -7,6 +7,7 @@
 #include "abi/passed_names.h"
 #include "base/glob.h"
 #include "base/relative_name.h"
+#include "execute/command/waveforms.h"
 
 namespace tine {
 namespace {
@@ -172,10 +173,19 @@ bool KernelMessages::AddOutput(ByteView payload) {
       !IsPlainRelativeName(name) || RivalIn(outputs_, name) != nullptr) {
     return false;
   }
+  if (!linked_folders_) linked_folders_.emplace(linked_targets_, spec_.named_files);
+  last_names_ = linked_folders_->OtherNamesOf(name);
   const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
-  if (spec_.outputs && std::ranges::none_of(*spec_.outputs, matches)) return true;
-  outputs_.emplace(name, *output);
-  CountName(name.size());
+  if (!spec_.outputs || std::ranges::any_of(*spec_.outputs, matches)) last_names_.push_back(name);
+  if (last_names_.empty() && (spec_.options & abi::command::kTellsOfTree) != 0 && !has_dropped_waveform_) {
+    const std::optional<std::string> warning = WarnOfDroppedWaveform(name);
+    has_dropped_waveform_ = warning && AddSentence(outcome_.warnings, AsBytes(*warning));
+  }
+  for (const std::string& one : last_names_) {
+    if (has_ended_ || one.size() > kMostOutputNameBytes || RivalIn(outputs_, one) != nullptr) continue;
+    outputs_.emplace(one, *output);
+    CountName(one.size());
+  }
   return true;
 }
 
@@ -183,7 +193,14 @@ bool KernelMessages::AddPassedName(ByteView payload) {
   std::string_view rest = AsText(payload);
   const std::optional<abi::PassedName> name = abi::PassedName::TakeFrom(rest);
   if (!name || !rest.empty() || !IsPlainRelativeName(name->path.substr(1))) return false;
-  outcome_.passed_names += AsText(payload);
+  if ((spec_.options & abi::command::kPassesFilesOn) != 0) {
+    outcome_.passed_names += AsText(payload);
+  } else if (name->kind == abi::PassedName::Kind::kLinkedFolder) {
+    linked_targets_[fmt::format("{}/", name->path.substr(1))] = name->target.substr(1);
+  } else if (name->kind == abi::PassedName::Kind::kMode) {
+    for (const std::string& output : last_names_) outcome_.modes[output] = name->mode();
+    return true;
+  }
   CountName(payload.size());
   return true;
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "execute/command/command_processes.h"
+#include "execute/command/linked_folders.h"
 #include "execute/command/saved_pages.h"
 #include "execute/command/slot_files.h"
 
@@ -56,6 +57,10 @@ class KernelMessages {
   bool has_ended_ = false;
   CommandOutcome outcome_;
   std::map<std::string, abi::command::Output> outputs_;
+  LinkedFolders::Targets linked_targets_;
+  std::optional<LinkedFolders> linked_folders_;  // From the first output on.
+  std::vector<std::string> last_names_;          // Under which the last output is delivered.
+  bool has_dropped_waveform_ = false;
   std::uint64_t output_name_bytes_ = 0;
 };
 

@@ -31,7 +31,7 @@ target_sources(tine_task PRIVATE attempt_looks.cc cancelled_test.cc test_window.
 
 # Tests that are commands.
 target_sources(tine_task PRIVATE command_attempt.cc command_checkpoints.cc command_files.cc command_line.cc command_runner.cc files_image.cc shared_images.cc)
-target_sources(tine_task PRIVATE passed_files.cc passed_links.cc step_record.cc test_steps.cc)
+target_sources(tine_task PRIVATE output_modes.cc passed_files.cc passed_links.cc step_record.cc test_steps.cc)
 target_link_libraries(tine_task PRIVATE tine_command)
 
 tine_library(scripted_task SOURCES testing/scripted_task.cc LINKS tine_task)

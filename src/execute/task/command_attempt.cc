@@ -8,6 +8,7 @@
 #include "execute/command/command_run.h"
 #include "execute/command/image_index.h"
 #include "execute/task/command_line.h"
+#include "execute/task/output_modes.h"
 #include "execute/task/task_fault.h"
 #include "execute/task/test_window.h"
 #include "execute/task/timeout.h"
@@ -93,6 +94,8 @@ Result<CommandSpec> CommandAttempt::Describe() {
                       .outputs = OutputGlobsOf(test_, command())};
   if (step_ != nullptr) spec.options = abi::command::kPassesFilesOn;
   if (step_ != nullptr && step_->name == "after") spec.options |= abi::command::kIsAfterBench;
+  if (keeps_trees()) spec.options |= abi::command::kTellsOfTree;
+  if (step_ == nullptr) spec.named_files = NamedGlobsOf(test_, command());
   spec.debugger = debugger();
   TRY(AddImages(spec));
   return spec;
@@ -100,8 +103,13 @@ Result<CommandSpec> CommandAttempt::Describe() {
 
 Result<> CommandAttempt::AddImages(CommandSpec& spec) {
   for (const FileRef& image : command().images) spec.images.push_back(TRY(context_.images->MemoryOf(image)));
-  std::vector<const FileSet*> sets = test_.FileSets();
-  if (!context_.job.inputs.empty()) sets.insert(sets.begin(), &context_.job.inputs);
+  const CommandPlace& place = *test_.list()->commands;
+  std::vector<FilesImage::Given> sets;
+  if (!context_.job.inputs.empty()) sets.push_back({&context_.job.inputs, keeps_trees() ? &place.input_traits : nullptr});
+  for (const std::uint32_t set : test_.setup().file_sets) {
+    const bool has_traits = keeps_trees() && place.file_traits.contains(set);
+    sets.push_back({&test_.list()->file_sets[set], has_traits ? &place.file_traits.at(set) : nullptr});
+  }
   if (sets.empty() && step_ == nullptr) return {};
   // They are the newest, so that make builds again whatever the images have that was made from others of their names.
   std::uint64_t newest_ns = 0;
@@ -110,8 +118,14 @@ Result<> CommandAttempt::AddImages(CommandSpec& spec) {
     const Result<abi::ImageHeader> header = ReadImageHeader(start.bytes(), image.size);
     if (header) newest_ns = std::max(newest_ns, header->newest_time_ns);  // CommandRun refuses a bad one.
   }
-  files_image_ = TRY(
-      FilesImage::Make(sets, spec.folder, newest_ns + kNsPerSecond, step_ != nullptr ? step_->earlier : PassedFiles()));
+  ImageStack below;
+  for (std::size_t number = 0; keeps_trees() && number < spec.images.size(); ++number) {
+    TRY(spec.images[number]->LoadIndex(std::bind_front(&CommandAttempt::ReadImage, this, number)));
+    below.Add(spec.images[number]->bytes());
+  }
+  files_image_ = TRY(FilesImage::Make(sets, spec.folder, newest_ns + kNsPerSecond,
+                                      step_ != nullptr ? step_->earlier : PassedFiles(),
+                                      keeps_trees() ? &below : nullptr));
   files_memory_ = spec.images.emplace_back(TRY(ImageMemory::Make(files_image_->image_bytes())));
   return {};
 }
@@ -208,6 +222,7 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
         "needs no seeds";
   }
   TRY(test_.Conclude(result, blobs_));
+  AddOutputModes(outcome.modes, test_.name(), blobs_.task(), result);
   if (result.outcome != Outcome::kOk) warn(abi::Warn::Kind::kFile, outcome.missing_files);
   result.transcript = std::move(transcriber_).Finish();
   return result;

@@ -29,6 +29,7 @@ class CommandAttempt final : private CommandHost {
 
  private:
   const CommandSetup& command() const { return *test_.setup().command; }
+  bool keeps_trees() const { return context_.program->descriptor().rules_version >= kRulesOfWholeTrees; }
   CommandDebugger* debugger() const;  // Null unless one wants this part of the test.
 
   Result<CommandSpec> Describe();

@@ -59,9 +59,12 @@ std::vector<std::string> LogGlobsOf(const TestPart& test, std::string_view prefi
 }
 
 std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test, const CommandSetup& command) {
+  return command.outputs ? std::optional(NamedGlobsOf(test, command)) : std::nullopt;
+}
+
+std::vector<std::string> NamedGlobsOf(const TestPart& test, const CommandSetup& command) {
   const TestSetup& setup = test.setup();
-  if (!command.outputs) return std::nullopt;
-  std::vector<std::string> globs = test.FillInSeed(*command.outputs);
+  std::vector<std::string> globs = test.FillInSeed(command.outputs.value_or(std::vector<std::string>()));
   std::ranges::move(LogGlobsOf(test, /*prefix=*/""), std::back_inserter(globs));
   for (const std::string& name : setup.expect | std::views::keys) globs.push_back(GlobOfJust(name));
   return globs;

@@ -19,5 +19,7 @@ std::vector<std::string> LogGlobsOf(const TestPart& test, std::string_view prefi
 
 // Its `outputs`, with the files by which it is judged.
 std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test, const CommandSetup& command);
+// Those of `outputs`, `logs` and `expect`.
+std::vector<std::string> NamedGlobsOf(const TestPart& test, const CommandSetup& command);
 
 }  // namespace tine

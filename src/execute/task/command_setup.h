@@ -1,6 +1,7 @@
 // What a list says of its tests that are Linux commands. See docs/commands-as-tests.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,12 +14,28 @@ namespace tine {
 // From these rules on, a test of the program's list may be a command.
 inline constexpr std::uint64_t kRulesOfCommands = 15;
 
+// From these on, files keep their permissions, the order of their times and their holes, and links are followed, from
+// the host to a command, between steps, and to its outputs.
+inline constexpr std::uint64_t kRulesOfWholeTrees = 16;
+
+// What the host had of one of a test's `files`, or of an input, besides its bytes.
+struct FileTraits {
+  std::uint16_t mode = 0;  // The permissions.
+  std::uint64_t time_ns = 0;
+  std::map<std::uint64_t, std::uint64_t> holes;  // Where each ends, by where it begins. See abi::ImageHole.
+  TINE_FIELDS(mode, time_ns, holes)
+  TINE_ADDED_FIELDS()
+};
+using TraitsByName = std::map<std::string, FileTraits>;
+
 // What all the commands of a list share.
 struct CommandPlace {
   FileRef kernel;      // Each run keeps its own, so mending the kernel changes no saved answer.
   std::string folder;  // Where they start: the list's, as a real and absolute path.
+  TraitsByName input_traits;
+  std::map<std::uint32_t, TraitsByName> file_traits;  // By the place of their set in TestList::file_sets.
   TINE_FIELDS(kernel, folder)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(input_traits, file_traits)
   bool Valid() const { return folder == "/" || (folder.starts_with('/') && IsPlainRelativeName(folder.substr(1))); }
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "abi/passed_names.h"
@@ -12,6 +13,7 @@ namespace tine {
 struct PassedFiles {
   std::string names;                        // Encoded abi::PassedNames.
   std::map<std::string, OutputFile> files;  // By absolute path.
+  std::set<std::string> made_by_bench;      // Those that `before` did not leave.
 };
 
 // Calls `visit` for each, and stops at one that is malformed.

@@ -3,23 +3,13 @@
 #include <filesystem>
 #include <ranges>
 
+#include "execute/command/image_stack.h"
+
 namespace tine {
 namespace {
 
 using enum abi::PassedName::Kind;
 using std::filesystem::path;
-
-constexpr int kMostLinks = 40;  // As on Linux.
-
-path Follow(const std::map<std::string, std::string>& targets, path at, const path& rest, int& links_left) {
-  for (const path& part : rest) {
-    if (part.empty() || part == ".") continue;
-    at = part == ".." ? at.parent_path() : at / part;
-    const auto link = targets.find(at);
-    if (link != targets.end() && links_left-- > 0) at = Follow(targets, at.parent_path(), link->second, links_left);
-  }
-  return at;
-}
 
 }  // namespace
 
@@ -65,10 +55,8 @@ std::map<std::string, std::string> FollowLinks(std::string_view names) {
     if (name.kind == kGone || name.kind == kFolder) targets.erase(std::string(name.path));
     if (name.kind == kLink) targets[std::string(name.path)] = name.target;
   });
-  for (const std::string& link : targets | std::views::keys) {
-    int links_left = kMostLinks;
-    ends[link] = Follow(targets, "/", link, links_left);
-  }
+  const TargetAt target_at = [&](const path& at) { return targets.contains(at) ? targets.at(at) : ""; };
+  for (const std::string& link : targets | std::views::keys) ends[link] = FollowPath(link, target_at);
   return ends;
 }
 

@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "base/glob.h"
+#include "execute/command/linked_folders.h"
+#include "execute/command/waveforms.h"
 #include "execute/task/command_attempt.h"
 #include "execute/task/command_line.h"
 #include "execute/task/task_fault.h"
@@ -106,7 +108,8 @@ Result<std::optional<std::string>> TestSteps::Begin() {
   }
   std::string names;
   ForEachPassedName(before->names, [&](const abi::PassedName& name) {
-    if (name.kind == kLink ? !lent.contains(std::string(name.path)) : name.target.empty()) name.AppendTo(names);
+    const bool is_known = name.kind == kGone || name.kind == kFolder || name.kind == kMode;
+    if (is_known || (name.kind == kLink && !lent.contains(std::string(name.path)))) name.AppendTo(names);
   });
   TRY(files_.AddText(std::string(abi::kPassedNamesFile), AsBytes(folder_.ForBench(names))));
   return before->failure ? std::optional(before->failure->reason) : std::nullopt;
@@ -204,6 +207,8 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   std::optional<std::string> misuse;
   PassedFiles passed = TRY(FilesForAfter(before, misuse));
   TRY(CopyLinkedFiles(passed));
+  names_ = passed.names;
+  TRY(CopyFilesOfLinkedFolders({}));
   if (!failure && misuse && result.outcome == Outcome::kOk) failure = {.reason = *misuse};
   if (!failure && test_.setup().after && !(settled = TRY(test_.FindErrors(result, blobs_)))) {
     result = {.test = result.test};
@@ -217,6 +222,7 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   TRY(DropUnlistedOutputs());
   TRY(test_.Conclude(result, blobs_, settled));
   TRY(PutTextFirst(before, result));
+  AddOutputModes(ModesOfOutputs(), test_.name(), blobs_.task(), result);
   return kept && !kept->failure ? KeepBefore(*kept, test_.name(), result.files, blobs_) : Result<>();
 }
 
@@ -243,6 +249,7 @@ Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before,
     const std::optional<std::string> name = folder_.NameOf(link);
     if (name && !earlier.files.contains(link)) files_.Forget(*name);
   }
+  for (const std::string& name : std::exchange(copies_, {})) files_.Forget(name);
   TRY(Adopt(after));
   ForEachPassedName(after.names, [&](const abi::PassedName& name) {
     if (name.kind == kGone) earlier.files.erase(std::string(name.path));
@@ -259,6 +266,8 @@ Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before,
     files_.Forget(*name);
     TRY(CopyInto(files_, *name, {blobs_.task(), link.contents}, blobs_));
   }
+  names_ += after.names;
+  TRY(CopyFilesOfLinkedFolders(after));
   const auto is_written = [&](const std::string& path) { return after.files.contains(path); };
   const std::optional<std::string> misuse = FindWrittenHardLink(before, is_written);
   return misuse && !after.failure ? FailureOf("after", "it " + *misuse) : after.failure;
@@ -271,9 +280,12 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
   PassedFiles passed;
   std::string outside;
   const auto mark_gone = [&](std::string_view path) { abi::PassedName{kGone, path, ""}.AppendTo(passed.names); };
+  std::vector<abi::PassedName> holes;
   ForEachPassedName(before.names, [&](const abi::PassedName& name) {
     if (name.kind == kLeadsTo || name.kind == kHardLink) return;
-    folder_.NameOf(name.path) && name.kind != kDated ? mark_gone(name.path) : name.AppendTo(outside);
+    if (!folder_.NameOf(name.path) || name.kind == kDated || name.kind == kLinkedFolder) return name.AppendTo(outside);
+    if (name.kind == kHole) return holes.push_back(name);
+    if (name.kind != kMode) mark_gone(name.path);
   });
   for (const auto& [path, contents] : FilesOf(before)) {
     folder_.NameOf(path) ? mark_gone(path) : void(passed.files[path] = {blobs_.task(), contents});
@@ -291,11 +303,15 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
     const std::string path = folder_.PathOf(name);
     const FileRef contents = (passed.files[path] = TRY(files_.SealWithMaker(name))).contents;
     const auto old = before.files.find(path);
+    if (old == before.files.end()) passed.made_by_bench.insert(path);
     // A child that crashed has left no dates.
     if (old != before.files.end() && old->second != contents && !written.contains(path)) {
       abi::PassedName{kDated, path, abi::PassedName::kNext}.AppendTo(passed.names);
       written.insert(old->first);
     }
+  }
+  for (const abi::PassedName& hole : holes) {
+    if (!written.contains(hole.path)) hole.AppendTo(passed.names);
   }
   const auto is_written = [&](const std::string& path) { return written.contains(path); };
   if (const auto reason = FindWrittenHardLink(before, is_written)) misuse = "the bench " + *reason;
@@ -332,15 +348,56 @@ Result<> TestSteps::CopyLinkedFiles(const PassedFiles& passed) {
   return {};
 }
 
+Result<> TestSteps::CopyFilesOfLinkedFolders(const StepRecord& after) {
+  if (!keeps_trees()) return {};
+  LinkedFolders::Targets targets;
+  const auto add = [&](std::string_view link, const std::string& folder) {
+    const std::optional<std::string> name = folder_.NameOf(link);
+    const std::string top = folder_.PathOf("");
+    if (name && folder.starts_with(top)) targets[*name + "/"] = folder.substr(top.size());
+  };
+  for (const auto& [link, end] : FollowLinks(names_)) add(link, end + "/");
+  ForEachPassedName(names_, [&](const abi::PassedName& name) {
+    if (name.kind == kLinkedFolder) add(name.path, std::string(name.target));
+  });
+  if (targets.empty()) return {};
+  const TestSetup& setup = test_.setup();
+  const LinkedFolders linked(targets, NamedGlobsOf(test_, setup.before ? *setup.before : *setup.after));
+  for (const std::string& name : TRY(files_.Names())) {
+    if (name.starts_with('/')) continue;
+    for (const std::string& other : linked.OtherNamesOf(name)) {
+      if (after.files.contains(folder_.PathOf(name))) files_.Forget(other);  // The bench may have used that name.
+      if (const auto found = TRY(files_.LookUp(other)); found != abi::LookUp::kNothing) continue;
+      TRY(CopyInto(files_, other, TRY(files_.SealWithMaker(name)), blobs_));
+      copies_.push_back(other);
+    }
+  }
+  return {};
+}
+
+OutputModes TestSteps::ModesOfOutputs() const {
+  OutputModes modes;
+  ForEachPassedName(names_, [&](const abi::PassedName& changed) {
+    const std::optional<std::string> name = folder_.NameOf(changed.path);
+    if (name && changed.kind == kGone) modes.erase(*name);
+    if (name && changed.kind == kMode) modes[*name] = changed.mode();
+  });
+  return modes;
+}
+
 Result<> TestSteps::DropUnlistedOutputs() {
   const TestSetup& setup = test_.setup();
   const std::optional<std::vector<std::string>> globs =
       OutputGlobsOf(test_, setup.before ? *setup.before : *setup.after);
   if (!globs) return {};
+  std::optional<std::string> warning;
   for (const std::string& name : TRY(files_.Names())) {
     const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
-    if (!name.starts_with('/') && std::ranges::none_of(*globs, matches)) files_.Forget(name);
+    if (name.starts_with('/') || std::ranges::any_of(*globs, matches)) continue;
+    if (!warning && keeps_trees()) warning = WarnOfDroppedWaveform(name);
+    files_.Forget(name);
   }
+  if (warning) test_.AddWarning(abi::Warn::Kind::kFile, warning->substr(0, Warning::kMostBytes));
   return {};
 }
 

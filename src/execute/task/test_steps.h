@@ -1,6 +1,7 @@
 #pragma once
 
 #include "execute/task/command_step.h"
+#include "execute/task/output_modes.h"
 #include "execute/task/passed_links.h"
 #include "execute/task/step_record.h"
 #include "execute/task/test_part.h"
@@ -44,7 +45,11 @@ class TestSteps {
   LinksToFiles LentLinks(const StepRecord& before) const;
   // As for a command: a link to a file that the test wrote is judged and delivered as a copy.
   Result<> CopyLinkedFiles(const PassedFiles& passed);
+  // See LinkedFolders.
+  Result<> CopyFilesOfLinkedFolders(const StepRecord& after);
   Result<> DropUnlistedOutputs();
+  OutputModes ModesOfOutputs() const;
+  bool keeps_trees() const { return context_.program->descriptor().rules_version >= kRulesOfWholeTrees; }
   Result<> PutTextFirst(const StepRecord& before, TaskResult& result);
 
   const RunContext& context_;
@@ -56,6 +61,9 @@ class TestSteps {
   const std::stop_token stop_;
   const WorkingFolder folder_;
   Usage usage_;
+  // These two are for Conclude.
+  std::string names_;                // The abi::PassedNames of the parts that have run.
+  std::vector<std::string> copies_;  // What CopyFilesOfLinkedFolders has made.
   LineCounts lines_;  // Of the text of the parts that have run.
 };
 

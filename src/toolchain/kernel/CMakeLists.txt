@@ -15,7 +15,7 @@ add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                files/devices.cc files/disk_files.cc files/epoll.cc files/event_files.cc files/file.cc files/file_view.cc files/images.cc
                files/inode.cc files/line_discipline.cc files/locks.cc files/missing_files.cc files/name_calls.cc
                files/outputs.cc files/passed_names.cc files/paths.cc files/pieces.cc files/pipe.cc files/poll_calls.cc files/proc.cc files/process_files.cc
-               files/terminal.cc files/transfer_calls.cc
+               files/terminal.cc files/transfer_calls.cc files/holes.cc files/linked_folders.cc
                sockets/address.cc sockets/naming.cc sockets/options.cc sockets/socket.cc sockets/socket_calls.cc)
 target_include_directories(tine_kernel PRIVATE ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_BINARY_DIR}/../guest)
 # A variable that was left unset must not show the command what was on the kernel's stack.

@@ -53,7 +53,7 @@ Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesy
     const bool is_saved = recorded.contains(name) && recorded.at(name) == file.contents;
     outputs.push_back({name, file.contents, is_saved ? TaskId() : file.maker});
   }
-  NoteUnstoredBytes(outputs);
+  TakeNotes(outputs);
   return WriteOutputs(folder, outputs, past.blobs(), console);
 }
 

@@ -197,7 +197,7 @@ struct NightDelivery {
       std::ranges::transform(run.tests, std::back_inserter(suite.novelties), &TestCase::novelty);
       junit.Measure({manifest, suite.name, run.tests, ClusterFlag(cluster)});
     }
-    if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, *blobs));
+    if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, run.tests, *blobs));
     results.push_back(ResultJson(manifest));
     ok_count += record.status == RunStatus::kOk;
     code = std::max(code, ExitCodeFor(manifest, run, destinations, console));
@@ -215,12 +215,15 @@ struct NightDelivery {
     return {};
   }
 
-  Result<> WriteOutputsOf(const Manifest& manifest, BlobSource& blobs) {
-    const std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
+  Result<> WriteOutputsOf(const Manifest& manifest, const TestCases& tests, BlobSource& blobs) {
+    std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
     if (outputs.empty()) return {};
     file_count += outputs.size();
-    return WriteOutputs(destinations.out_folder / ToString(manifest.id), outputs, blobs, console,
-                        [&] { return service.OpenBlobsForAnotherThread(manifest); });
+    const Destinations own = {.out_folder = destinations.out_folder / ToString(manifest.id), .only = destinations.only};
+    if (const Result<> made = MakeUserFolder(own.out_folder); !made) {
+      return Fail(ErrorKind::kUnavailable, "{}", made.error().message);
+    }
+    return FillOutFolder(service, manifest, tests, std::move(outputs), own, blobs, console);
   }
 };
 

@@ -1,5 +1,6 @@
 // `tine image`.
 #include "base/glob.h"
+#include "base/quoted.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/user_file.h"
@@ -38,6 +39,8 @@ Result<ExitCode> MakeImage(const Flags& flags) {
   HostTree tree(Excluding(flags.excluded));
   if (flags.system) TRY(tree.AddSystem());
   for (const std::string& path : flags.paths) TRY(tree.Add(path));
+  std::error_code ignored;
+  tree.ForgetTimeOf(fs::weakly_canonical(fs::absolute(flags.output, ignored), ignored).parent_path());
   const ImageLayout layout = TRY(tree.LayOut());
   TRY(MakeUserFolder(flags.output.parent_path()));
   TRY(WriteUserFile(flags.output, [&](std::ostream& file) {
@@ -48,6 +51,9 @@ Result<ExitCode> MakeImage(const Flags& flags) {
   }));
   Console console;
   if (const std::optional<std::string> warning = tree.DescribeUnreadable()) console.Say("tine: warning: " + *warning);
+  if (const std::optional<fs::path>& file = tree.private_file()) {
+    console.Say(fmt::format("tine: warning: the image has {}, which only its owner may read", Quoted(file->native())));
+  }
   console.Say(fmt::format("tine: {} has {}, and {:.1f} MiB", OneLine(flags.output.native()),
                           Counted(tree.file_count(), "file"), static_cast<double>(layout.image_bytes) / (1 << 20)));
   return ExitCode::kOk;

@@ -2,51 +2,62 @@
 
 #include <fcntl.h>
 
+#include "abi/user_folder.h"
 #include "base/process.h"
-#include "cluster/config/config.h"
 #include "data/store/nameless_file.h"
 #include "execute/command/image_index.h"
+#include "execute/command/image_stack.h"
 #include "tools/cli/console.h"
-#include "tools/cli/receipt.h"
-#include "tools/client/home.h"
-#include "tools/client/shared_home.h"
-#include "tools/image/host_tree.h"
+#include "tools/cli/own_files.h"
 
 namespace tine {
 namespace {
 
 namespace fs = std::filesystem;
 
-Result<> CheckImage(const fs::path& path) {
+Result<Bytes> ReadIndex(const fs::path& path) {
   std::error_code error;
   const std::uint64_t size = fs::file_size(path, error);
   if (error) return Fail(ErrorKind::kBadInput, "{}: {}; name an image or a folder", path.native(), error.message());
+  Bytes index(std::min<std::uint64_t>(size, sizeof(abi::ImageHeader)));
   const Result<> checked = [&]() -> Result<> {
     const Fd file = TRY(Fd::Open(path, O_RDONLY));
-    Bytes index(std::min<std::uint64_t>(size, sizeof(abi::ImageHeader)));
     TRY(file.ReadAt(0, index));
     const abi::ImageHeader header = TRY(ReadImageHeader(index, size));
     index.resize(abi::ImageIndexBytes(header));
     TRY(file.ReadAt(0, index));
     return CheckImageIndex(header, index);
   }();
-  if (checked) return {};
+  if (checked) return index;
   const bool is_of_contents = checked.error().kind == ErrorKind::kBadInput;
   return Fail(ErrorKind::kBadInput, "{}{} {}", path.native(), is_of_contents ? "" : ":", checked.error().message);
+}
+
+// Where a link leads on this host, if that is a file or a folder that a test could be given.
+std::optional<fs::path> EndOfLink(const fs::path& link, OwnFiles& own) {
+  std::error_code error;
+  const fs::path end = fs::canonical(link, error);
+  if (error || !(fs::is_directory(end, error) || fs::is_regular_file(end, error))) return std::nullopt;
+  // A test's kernel makes these.
+  if (end == "/" || end == "/tmp" || end == "/var/tmp" || access(end.c_str(), R_OK) != 0) return std::nullopt;
+  for (fs::path above; const fs::path& part : end) {
+    if (above /= part; above == "/proc" || above == "/sys" || above == "/dev") return std::nullopt;
+    if (own.Has(above)) return std::nullopt;
+  }
+  return IsImage(end) ? std::nullopt : std::optional(end);
 }
 
 }  // namespace
 
 fs::path EmptyBenchPath() { return SupportFile("empty-bench"); }
 
-ListImages::ListImages(std::vector<fs::path> left_out) {
-  left_out.push_back(UsualFolder().value_or(Home::DefaultFolder().value_or("")));
-  for (const fs::path& path : left_out) {
-    if (std::error_code ignored; !path.empty()) {
-      const fs::path real = fs::weakly_canonical(fs::absolute(path, ignored), ignored);
-      left_out_.insert(real.has_filename() ? real : real.parent_path());
-    }
-  }
+std::optional<FileTraits> TraitsOf(const fs::path& file) {
+  struct stat status{};
+  if (stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  FileTraits traits = {.mode = static_cast<std::uint16_t>((status.st_mode & ALLPERMS) | S_IRUSR),
+                       .time_ns = TimeOf(status)};
+  for (const auto& [begin, end] : HolesOf(file, status)) traits.holes[begin] = end;
+  return traits;
 }
 
 Result<CommandPlace> ListImages::AddPlace(const ListFile& file, const AddListedFile& add_file) const {
@@ -56,42 +67,121 @@ Result<CommandPlace> ListImages::AddPlace(const ListFile& file, const AddListedF
   return CommandPlace{TRY(add_file(SupportFile("kernel"))), folder};
 }
 
-Result<FileRef> ListImages::Add(const fs::path& path, const AddListedFile& add_file) {
-  if (const auto known = added_.find(path); known != added_.end()) return known->second;
-  if (std::error_code ignored; fs::is_directory(path, ignored)) return added_[path] = TRY(Pack(path, add_file));
-  TRY(CheckImage(path));
-  return added_[path] = TRY(add_file(path));
+Result<std::vector<FileRef>> ListImages::Add(const ListFile& file, std::span<const ListFile::NamedPath> named,
+                                             const AddListedFile& add_file) {
+  std::vector<const Image*> images;
+  for (const auto& [name, path, line] : named) {
+    images.push_back(TRY(file.At(line, AddOne(path, /*is_lists=*/path == file.folder(), add_file))));
+  }
+  images.push_back(TRY(AddOne(file.folder(), /*is_lists=*/true, add_file)));
+  if (!linked_.contains(images)) {
+    const std::optional<FileRef> linked = TRY(PackLinked(images, add_file));
+    linked_[images] = linked;
+  }
+  std::vector<FileRef> files;
+  if (const std::optional<FileRef>& linked = linked_[images]) files.push_back(*linked);
+  for (const Image* image : images) files.push_back(image->file);
+  if (files.size() <= CommandSetup::kMostImages) return files;
+  return Fail(ErrorKind::kBadInput, "`image` leaves no room for one of what its folders' links lead to; name fewer");
 }
 
-// Results of earlier runs are not inputs, and a cluster's folder or a user's has secret keys.
-bool ListImages::IsLeftOut(const fs::path& real) const {
-  std::error_code ignored;
-  if (left_out_.contains(real)) return true;
-  return fs::is_directory(fs::symlink_status(real, ignored)) &&
-         (fs::exists(real / kReceiptName, ignored) || fs::exists(real / kClusterFile, ignored));
+Result<const ListImages::Image*> ListImages::AddOne(const fs::path& path, bool is_lists,
+                                                    const AddListedFile& add_file) {
+  if (const auto known = added_.find(path); known != added_.end()) return &known->second;
+  Image image;
+  if (std::error_code ignored; fs::is_directory(path, ignored)) {
+    image = TRY(Pack(path, is_lists, add_file));
+  } else {
+    image.index = TRY(ReadIndex(path));
+    image.file = TRY(add_file(path));
+    if (!private_file_) private_file_ = FindPrivateFile(image.index);
+  }
+  return &(added_[path] = std::move(image));
 }
 
-Result<FileRef> ListImages::Pack(const fs::path& folder, const AddListedFile& add_file) {
-  HostTree tree([this](const fs::path& real) { return IsLeftOut(real); });
+Result<ListImages::Image> ListImages::Pack(const fs::path& folder, bool is_lists, const AddListedFile& add_file) {
+  OwnFiles own(destinations_);
+  HostTree tree(std::bind_front(&OwnFiles::Has, &own));
+  const fs::path real = TRY(tree.AddWayTo(folder));
+  if (is_lists) own.Enter(real);  // Another folder was named for what it has.
   TRY(tree.Add(folder));
-  const ImageLayout layout = TRY(tree.LayOut());
+  own.RemoveTraces(tree);
+  TRY(tree.AddWayTo(folder));
+  // Users know their files by the links through which their shell came, as from /proj to one disk or another.
+  const char* const current = std::getenv("PWD");
+  if (std::error_code ignored; is_lists && current != nullptr && fs::equivalent(current, ".", ignored) &&
+                               current != fs::current_path(ignored)) {
+    TRY(tree.AddWayTo(current));
+  }
+  Image image = TRY(Write(tree, folder, add_file));
+  image.folder = real;
+  image.links = tree.links();
+  return image;
+}
+
+Result<std::optional<FileRef>> ListImages::PackLinked(std::span<const Image* const> images,
+                                                      const AddListedFile& add_file) {
+  ImageStack all;
+  ImageStack users;
+  std::vector<fs::path> packed;
+  std::vector<fs::path> links;
+  for (const Image* image : images) {
+    all.Add(image->index);
+    image->folder.empty() ? users.Add(image->index) : packed.push_back(image->folder);
+    links.insert(links.end(), image->links.begin(), image->links.end());
+  }
+  // A folder that is only on the way to a packed one lacks the rest of its entries.
+  const auto is_packed = [&](const fs::path& real) {
+    const auto has_it = [&](const fs::path& top) { return abi::user_folder::IsWithin(real.native(), top.native()); };
+    return std::ranges::any_of(packed, has_it);
+  };
+  const auto is_given = [&](const fs::path& real) { return is_packed(real) || users.At(real).mode != 0; };
+  OwnFiles own(destinations_);
+  HostTree tree([&](const fs::path& real) { return std::ranges::count(packed, real) > 0 || own.Has(real); });
+  tree.set_most_bytes(kMostPackedBytes);
+  std::optional<fs::path> first;
+  for (std::size_t next = 0; next < links.size(); ++next) {
+    const fs::path link = links[next];
+    if (const fs::path found = all.Follow(link); found != link && is_given(found)) continue;
+    const std::optional<fs::path> end = EndOfLink(link, own);
+    if (!end) continue;
+    if (!first) first = link;
+    const std::size_t known_links = tree.links().size();
+    const Result<> added = is_given(*end) ? tree.AddWayTo(link).transform([](const fs::path&) {}) : tree.Add(link);
+    if (!added) {
+      return Fail(ErrorKind::kBadInput,
+                  "cannot pack what the link {} leads to: {}; remove the link, or put {} in an image with `tine image`",
+                  link.native(), added.error().message, end->native());
+    }
+    if (!is_given(*end)) packed.push_back(*end);
+    links.insert(links.end(), tree.links().begin() + static_cast<std::ptrdiff_t>(known_links), tree.links().end());
+  }
+  if (!first) return std::nullopt;
+  own.RemoveTraces(tree);
+  return TRY(Write(tree, *first, add_file)).file;
+}
+
+Result<ListImages::Image> ListImages::Write(const HostTree& tree, const fs::path& shown,
+                                            const AddListedFile& add_file) {
+  ImageLayout layout = TRY(tree.LayOut());
   if (layout.image_bytes > kMostPackedBytes) {
     return Fail(ErrorKind::kBadInput,
                 "{} has over {} GiB, which is too much to pack at each submission; put the list in a smaller folder, "
                 "and pack what else it needs with `tine image`",
-                folder.native(), kMostPackedBytes >> 30);
+                shown.native(), kMostPackedBytes >> 30);
   }
   if (const std::optional<std::string> warning = tree.DescribeUnreadable()) Console().Say("tine: warning: " + *warning);
+  if (!private_file_) private_file_ = tree.private_file();
   std::error_code error;
   const fs::path scratch = fs::temp_directory_path(error);
-  if (error) return Fail(ErrorKind::kBadInput, "cannot pack {}, for $TMPDIR: {}", folder.native(), error.message());
+  if (error) return Fail(ErrorKind::kBadInput, "cannot pack {}, for $TMPDIR: {}", shown.native(), error.message());
   const Fd& image = packed_.emplace_back(TRY(CreateScratchFile(scratch)));
   std::uint64_t size = 0;
   TRY(tree.Write(layout, [&](ByteView bytes) -> Result<> {
     if (image.WriteAt(std::exchange(size, size + bytes.size()), bytes)) return {};
-    return FailWithErrno(fmt::format("cannot pack {} in {} ($TMPDIR)", folder.native(), scratch.native()));
+    return FailWithErrno(fmt::format("cannot pack {} in {} ($TMPDIR)", shown.native(), scratch.native()));
   }));
-  return add_file(fmt::format("/proc/self/fd/{}", image.get()));
+  return Image{.file = TRY(add_file(fmt::format("/proc/self/fd/{}", image.get()))), .index = std::move(layout.index)};
 }
 
 }  // namespace tine

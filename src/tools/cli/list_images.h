@@ -8,29 +8,50 @@
 
 namespace tine {
 
+class HostTree;
+
 // What a job's program is if all its tests are commands.
 std::filesystem::path EmptyBenchPath();
+
+// Nothing, unless it is a regular file.
+std::optional<FileTraits> TraitsOf(const std::filesystem::path& file);
 
 // It packs folders into files that have no names, so it must live until those have been stored.
 class ListImages {
  public:
   static constexpr std::uint64_t kMostPackedBytes = 8ULL << 30;
 
-  // `left_out` are where the job's results go. Unless the list names them, no image gets those, or TINE_HOME.
-  explicit ListImages(std::vector<std::filesystem::path> left_out);
+  // `destinations` are where the job's results go. See OwnFiles.
+  explicit ListImages(std::vector<std::filesystem::path> destinations) : destinations_(std::move(destinations)) {}
 
   // Every error is kBadInput.
   Result<CommandPlace> AddPlace(const ListFile& file, const AddListedFile& add_file) const;
-  // `path` is an image, or a folder to pack.
-  Result<FileRef> Add(const std::filesystem::path& path, const AddListedFile& add_file);
+  // The images of one command: those that it names, each an image or a folder to pack, and then the list's folder. If
+  // links in those folders lead to what none of them has, an image of that comes first.
+  Result<std::vector<FileRef>> Add(const ListFile& file, std::span<const ListFile::NamedPath> named,
+                                   const AddListedFile& add_file);
+
+  // One, in any of the images, that only its owner may read.
+  const std::optional<std::filesystem::path>& private_file() const { return private_file_; }
 
  private:
-  bool IsLeftOut(const std::filesystem::path& real) const;
-  Result<FileRef> Pack(const std::filesystem::path& folder, const AddListedFile& add_file);
+  struct Image {
+    FileRef file;
+    Bytes index;
+    std::filesystem::path folder;  // The real path of what was packed, unless it is an image of the user's.
+    std::vector<std::filesystem::path> links;
+  };
 
-  std::set<std::filesystem::path> left_out_;
-  std::map<std::filesystem::path, FileRef> added_;
+  Result<const Image*> AddOne(const std::filesystem::path& path, bool is_lists, const AddListedFile& add_file);
+  Result<Image> Pack(const std::filesystem::path& folder, bool is_lists, const AddListedFile& add_file);
+  Result<std::optional<FileRef>> PackLinked(std::span<const Image* const> images, const AddListedFile& add_file);
+  Result<Image> Write(const HostTree& tree, const std::filesystem::path& shown, const AddListedFile& add_file);
+
+  const std::vector<std::filesystem::path> destinations_;
+  std::map<std::filesystem::path, Image> added_;
+  std::map<std::vector<const Image*>, std::optional<FileRef>> linked_;
   std::vector<Fd> packed_;
+  std::optional<std::filesystem::path> private_file_;
 };
 
 }  // namespace tine

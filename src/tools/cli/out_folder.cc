@@ -15,6 +15,7 @@
 #include "tools/cli/receipt.h"
 #include "tools/cli/user_file.h"
 #include "tools/client/local_file.h"
+#include "tools/image/host_tree.h"
 #include "tools/report/outcome_text.h"
 
 namespace tine {
@@ -80,8 +81,9 @@ class OutFolder {
     if (!own_.files.empty()) receipt_.deliveries.pop_back();
     bool has_replaced = false;
     receipt_.Forget([&](const Receipt::File& file) { return coming_.contains(file.name) && (has_replaced = true); });
+    const bool has_times = NoteTimesOfLongFiles();
     if (!own_.files.empty()) receipt_.deliveries.push_back(std::move(own_));
-    if (has_replaced) SaveReceipt();
+    if (has_replaced || has_times) SaveReceipt();
     if (needs_sum_) TRY(WriteSum());
     if (has_removed_sum_ && !HasSum()) {
       console_.Say(fmt::format("tine: removed {}, which was the sum of earlier tests",
@@ -111,6 +113,18 @@ class OutFolder {
     RemoveDraftsOf(paths);
   }
 
+  bool NoteTimesOfLongFiles() {
+    constexpr std::uint64_t kLeastBytes = 1 << 20;
+    bool has_any = false;
+    for (Receipt::File& file : own_.files) {
+      struct stat status{};
+      if (file.contents.size < kLeastBytes || lstat((folder_ / file.name).c_str(), &status) != 0) continue;
+      file.time_ns = TimeOf(status);
+      has_any = true;
+    }
+    return has_any;
+  }
+
   void SaveReceipt() {
     if (const Result<> saved = lock_ ? lock_->Save(receipt_) : Result<>(); !saved) WarnOfNoReceipt(saved.error());
   }
@@ -129,7 +143,7 @@ class OutFolder {
     }
     for (const Output& output : outputs) {
       const bool is_summed = may_have_coverage && !not_summed.contains(PlaceOf(output.name));
-      own_.files.push_back({output.SavedName(), TRY(output.SavedContents(blobs)), is_summed});
+      own_.files.push_back({output.SavedName(), TRY(output.SavedContents(blobs)), is_summed, output.mode.has_value()});
       coming_.insert(own_.files.back().name);
     }
     return {};
@@ -179,7 +193,9 @@ class OutFolder {
     const Fate fate_elsewhere = FateOf(earlier);
     std::size_t removed = 0;
     for (Receipt::File& file : earlier.files) {
-      if (!IsLacking(file.name)) continue;
+      // It may be read-only.
+      if (file.has_own_mode && coming_.contains(file.name)) TRY(RemoveIfTines(file));
+      if (file.name.empty() || !IsLacking(file.name)) continue;
       const Fate fate = own_places_.contains(std::string(PlaceOf(file.name))) ? Fate::kRemoved : fate_elsewhere;
       if (fate == Fate::kMentioned) to_mention_.insert(folder_ / file.name);
       if (fate != Fate::kRemoved) continue;
@@ -199,7 +215,7 @@ class OutFolder {
     file.is_summed = false;
     const fs::path path = folder_ / file.name;
     // The user may have moved a file or its folder to keep it, and left a link.
-    if (HasLink(file.name) || IsSource(manifest_.spec.provenance, path)) return false;
+    if (HasLink(file.name) || IsSource(manifest_.spec.provenance, path, file.contents)) return false;
     fs::path name = std::exchange(file.name, {});
     if (const Result<LocalFile> local = LocalFile::Open(path); !local || local->ref() != file.contents) return false;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) {

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 #include <fnmatch.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <climits>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "abi/user_folder.h"
 #include "base/quoted.h"
@@ -13,6 +16,7 @@
 #include "base/threads.h"
 #include "base/worker_pool.h"
 #include "data/store/memory_blobs.h"
+#include "execute/task/output_modes.h"
 #include "execute/task/step_record.h"
 #include "runs/run/outputs.h"
 #include "tools/cli/user_file.h"
@@ -185,6 +189,42 @@ Result<> Read(std::span<const Output> outputs, BlobSource& blobs, Mirrors* mirro
   return {};
 }
 
+Result<> RemoveLinksInTheWay(const fs::path& folder, std::span<const Output> outputs, Console& console) {
+  std::map<std::string, bool> are_folders;
+  for (const Output& output : outputs) {
+    const std::string name = output.SavedName();
+    for (std::size_t end = 0; end != std::string::npos;) {
+      end = name.find('/', end + 1);
+      const auto [known, is_new] = are_folders.try_emplace(name.substr(0, end), false);
+      const fs::path path = is_new ? folder / known->first : fs::path();
+      if (struct stat status{}; is_new && lstat(path.c_str(), &status) == 0) {
+        known->second = S_ISDIR(status.st_mode);
+        if (!S_ISLNK(status.st_mode)) continue;
+        std::error_code ignored;
+        const fs::path target = fs::read_symlink(path, ignored);
+        if (unlink(path.c_str()) != 0) return FailWithErrno("cannot put an output in place of the link " + path.native());
+        console.Say(fmt::format("tine: the run's files replace the link {}; {} is as it was", Quoted(path.native()),
+                                Quoted(target.native())));
+      }
+      if (!known->second) break;
+    }
+  }
+  return {};
+}
+
+// The owner may read each, or the receipt could not know it again.
+void SetModes(const fs::path& folder, std::span<const Output> outputs, std::span<const fs::path> written) {
+  if (std::ranges::none_of(outputs, [](const Output& output) { return output.mode.has_value(); })) return;
+  const mode_t mask = umask(S_IRWXG | S_IRWXO);
+  umask(mask);
+  const std::set<fs::path> ours(written.begin(), written.end());
+  for (const Output& output : outputs) {
+    const fs::path path = folder / output.SavedName();
+    // Some file systems have no permissions.
+    if (output.mode && ours.contains(path)) chmod(path.c_str(), (*output.mode & ~mask) | S_IRUSR);
+  }
+}
+
 }  // namespace
 
 fs::path Output::SavedName() const { return (unstored_bytes == 0 ? "" : kAppendedFolder) / WithShortParts(name); }
@@ -197,16 +237,22 @@ Result<FileRef> Output::SavedContents(BlobSource& blobs) const {
   return std::move(rest).Finish();
 }
 
-void NoteUnstoredBytes(std::vector<Output>& outputs) {
+void TakeNotes(std::vector<Output>& outputs) {
   using abi::user_folder::kUnstoredSuffix;
   std::map<std::string_view, std::uint64_t> sizes;
+  std::map<std::string_view, std::uint16_t> modes;
   std::erase_if(outputs, [&](const Output& output) {
+    if (const std::optional<NotedMode> noted = ReadNotedMode(output.name, output.contents)) {
+      modes[noted->output] = noted->mode;
+      return true;
+    }
     if (!output.name.ends_with(kUnstoredSuffix)) return false;
     sizes[output.name.substr(0, output.name.size() - kUnstoredSuffix.size())] = output.contents.size;
     return true;
   });
   for (Output& output : outputs) {
     if (const auto size = sizes.find(output.name); size != sizes.end()) output.unstored_bytes = size->second;
+    if (const auto mode = modes.find(output.name); mode != modes.end()) output.mode = mode->second;
   }
 }
 
@@ -219,11 +265,12 @@ std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& gl
   std::vector<Output> outputs;
   for (const RunRecord::NamedFile* file : InReadingOrder(record)) {
     if (IsKeptForReplay(file->first)) continue;
-    if (IsChosen(file->first, glob) || file->first.ends_with(abi::user_folder::kUnstoredSuffix)) {
+    if (IsChosen(file->first, glob) || file->first.ends_with(abi::user_folder::kUnstoredSuffix) ||
+        ReadNotedMode(file->first, file->second)) {
       outputs.push_back({file->first, file->second});
     }
   }
-  NoteUnstoredBytes(outputs);
+  TakeNotes(outputs);
   return outputs;
 }
 
@@ -238,6 +285,7 @@ Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, B
                               Quoted(output.name), Quoted(shortened.native())));
     }
   }
+  TRY(RemoveLinksInTheWay(folder, outputs, console));
   const std::vector<std::span<const Output>> stretches = open_another ? Divide(outputs) : std::vector{outputs};
   std::vector<std::shared_ptr<BlobSource>> others;
   while (others.size() + 1 < stretches.size()) others.push_back(TRY(open_another()));
@@ -248,6 +296,7 @@ Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, B
   });
   std::vector<fs::path> written;
   for (OutputWriter& writer : writers) outcomes.push_back(writer.Finish(written));
+  SetModes(folder, outputs, written);
   outcomes.push_back(SyncUserFiles(written, folder));
   for (const Result<>& outcome : outcomes) TRY(outcome);
   return {};

@@ -20,6 +20,9 @@ std::uint64_t DigestOf(const auto&... paths) {
   return digest;
 }
 
+// It is relative, unlike any source's path.
+fs::path StandInFor(const FileRef& contents) { return fmt::format("{}-{}", contents.root.Hex(), contents.size); }
+
 // Links are not followed, since one may lead to each night's build in turn.
 fs::path Whole(const fs::path& path) {
   std::error_code error;
@@ -55,18 +58,22 @@ std::set<fs::path> Coarsened(const std::set<fs::path>& paths) {
 
 }  // namespace
 
-Provenance ProvenanceOf(const JobFlags& flags, std::span<const fs::path> sources) {
+Provenance ProvenanceOf(const JobFlags& flags, std::span<const fs::path> sources, std::span<const FileRef> piped) {
   Provenance provenance = {.origin = DigestOf(Whole(flags.program), Whole(flags.tests.value_or(""))),
                            .has_chosen_name = !flags.name.empty()};
   std::set<fs::path> paths = EarlierOutputsAmong(sources);
   while (paths.size() > kMostSources) paths = Coarsened(paths);
   for (const fs::path& path : paths) provenance.sources.push_back(DigestOf(path));
+  for (const FileRef& contents : piped) {
+    if (contents.size > 0) provenance.sources.push_back(DigestOf(StandInFor(contents)));
+  }
   std::ranges::sort(provenance.sources);
   return provenance;
 }
 
-bool IsSource(const Provenance& provenance, const fs::path& path) {
+bool IsSource(const Provenance& provenance, const fs::path& path, const FileRef& contents) {
   if (provenance.sources.empty()) return false;
+  if (std::ranges::binary_search(provenance.sources, DigestOf(StandInFor(contents)))) return true;
   std::error_code error;
   fs::path above;
   return std::ranges::any_of(fs::canonical(path, error), [&](const fs::path& part) {

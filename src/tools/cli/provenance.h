@@ -10,10 +10,12 @@
 namespace tine {
 
 // `sources` are all the files that the job is made from. Only those that a receipt names are recorded, since no other
-// could be removed. If they are very many, their folders stand for them.
-Provenance ProvenanceOf(const JobFlags& flags, std::span<const std::filesystem::path> sources);
+// could be removed. If they are very many, their folders stand for them. Those that are `piped` have no
+// paths, so their contents are recorded.
+Provenance ProvenanceOf(const JobFlags& flags, std::span<const std::filesystem::path> sources,
+                        std::span<const FileRef> piped);
 
 // Whether the job is made from that file.
-bool IsSource(const Provenance& provenance, const std::filesystem::path& path);
+bool IsSource(const Provenance& provenance, const std::filesystem::path& path, const FileRef& contents);
 
 }  // namespace tine

@@ -19,8 +19,10 @@ struct Receipt {
     std::string name;  // Within the folder.
     FileRef contents;
     bool is_summed = false;  // If it is a coverage file: its test passed, and no later run has taken that test's place.
+    bool has_own_mode = false;  // Which a later file of its name must not inherit.
+    std::uint64_t time_ns = 0;  // Of a long one, once it is in place. While it has that, it need not be read.
     TINE_FIELDS(name, contents, is_summed)
-    TINE_ADDED_FIELDS()
+    TINE_ADDED_FIELDS(has_own_mode, time_ns)
   };
 
   // What one command wrote, or was about to write. So two may have the same name.

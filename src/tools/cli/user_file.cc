@@ -29,6 +29,8 @@ constexpr int kMostLinks = 40;
 constexpr std::size_t kMostFilesSyncedSingly = 64;
 constexpr std::size_t kStatThreads = 8;
 constexpr std::size_t kLeastBytesWrittenEarly = 256 << 10;
+constexpr std::string_view kDraftPrefix = ".tine-";
+constexpr std::size_t kRandomDigits = 8;
 
 fs::path FolderOf(const fs::path& file) { return file.has_parent_path() ? file.parent_path() : "."; }
 
@@ -71,7 +73,7 @@ Result<> Fill(const fs::path& file, const fs::path& shown, const FillFile& fill)
 
 // It tells which file a draft is of. Eight random digits follow it.
 std::string StartOfDraftFor(const fs::path& target) {
-  return fmt::format(".tine-{:.8}", HashBytes(AsBytes(target.filename().native())).Hex());
+  return fmt::format("{}{:.8}", kDraftPrefix, HashBytes(AsBytes(target.filename().native())).Hex());
 }
 
 fs::path DraftFor(const fs::path& target) {
@@ -92,13 +94,20 @@ Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
     return sync ? Sync(path) : Result<>();
   }
   const fs::path draft = DraftFor(*target);
-  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  // It gets its name last, where the file system allows that, so that an interruption leaves nothing.
+  Fd file(open(FolderOf(draft).c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
+  const fs::path nameless = fmt::format("/proc/self/fd/{}", file.get());
+  const bool is_nameless = file && access(nameless.c_str(), W_OK) == 0;
+  if (!is_nameless) file = Fd(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
   if (!file) return FailWithErrno("cannot write " + path.native());
-  CopyOwnerAndMode(*target, file);
+  if (!is_nameless) CopyOwnerAndMode(*target, file);
   const Result<> written = [&]() -> Result<> {
-    TRY(Fill(draft, path, fill));
+    TRY(Fill(is_nameless ? nameless : draft, path, fill));
+    if (is_nameless) CopyOwnerAndMode(*target, file);
     sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // So that many files share the wait for the disk.
-    if ((!sync || fsync(file.get()) == 0 || errno == EINVAL) && rename(draft.c_str(), target->c_str()) == 0) return {};
+    if (sync && fsync(file.get()) != 0 && errno != EINVAL) return FailWithErrno("cannot write " + path.native());
+    if (is_nameless) TRY(NameFile(file, draft));
+    if (rename(draft.c_str(), target->c_str()) == 0) return {};
     return FailWithErrno("cannot write " + path.native());
   }();
   if (!written) unlink(draft.c_str());
@@ -187,8 +196,12 @@ Result<> SyncUserFiles(std::span<const fs::path> paths, const fs::path& top) {
   return Sync(top / "..");
 }
 
+bool IsDraftName(std::string_view name) {
+  return name.starts_with(kDraftPrefix) && name.size() == StartOfDraftFor({}).size() + kRandomDigits &&
+         name.find_first_not_of("0123456789abcdef", kDraftPrefix.size()) == std::string_view::npos;
+}
+
 void RemoveDraftsOf(std::span<const fs::path> paths) {
-  constexpr std::size_t kRandomDigits = 8;
   std::map<fs::path, std::set<std::string>> starts_by_folder;
   for (const fs::path& path : paths) starts_by_folder[FolderOf(path)].insert(StartOfDraftFor(path));
   for (const auto& [folder, starts] : starts_by_folder) {

@@ -29,6 +29,8 @@ bool NameUnsyncedUserFile(const std::filesystem::path& path, const Fd& file);
 // With the folders that they are in, up to `top`.
 Result<> SyncUserFiles(std::span<const std::filesystem::path> paths, const std::filesystem::path& top);
 
+// Whether a file of that name is one that these are writing, or were.
+bool IsDraftName(std::string_view name);
 // What a killed command left as it wrote those files. No other command may be writing them.
 void RemoveDraftsOf(std::span<const std::filesystem::path> paths);
 

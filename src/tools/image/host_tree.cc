@@ -21,11 +21,6 @@ std::unexpected<Error> CannotPack(const fs::path& path, std::error_code why = {e
   return Fail(ErrorKind::kBadInput, "cannot put {} in an image: {}", path.native(), why.message());
 }
 
-std::uint64_t TimeOf(const struct stat& status) {
-  const auto seconds = std::clamp<std::int64_t>(status.st_mtim.tv_sec, 0, abi::kLatestImageTimeNs / 1'000'000'000);
-  return seconds * 1'000'000'000 + status.st_mtim.tv_nsec;
-}
-
 bool CanBeInImage(const struct stat& status) {
   return S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) || S_ISLNK(status.st_mode);
 }
@@ -46,6 +41,36 @@ bool IsKernels(const fs::path& path) { return path == "/proc" || path == "/sys" 
 
 }  // namespace
 
+bool IsImage(const fs::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 && IsImage(path, status);
+}
+
+bool IsOwnersOnly(const struct stat& status) {
+  return (status.st_mode & (S_ISDIR(status.st_mode) ? S_IXGRP | S_IXOTH : S_IRGRP | S_IROTH)) == 0;
+}
+
+std::uint64_t TimeOf(const struct stat& status) {
+  const auto seconds = std::clamp<std::int64_t>(status.st_mtim.tv_sec, 0, abi::kLatestImageTimeNs / 1'000'000'000);
+  return seconds * 1'000'000'000 + status.st_mtim.tv_nsec;
+}
+
+std::vector<abi::ImageHole> HolesOf(const fs::path& file, const struct stat& status) {
+  if (status.st_blocks * S_BLKSIZE >= status.st_size) return {};
+  const auto round_up = [](std::uint64_t bytes) { return (bytes + abi::kImagePageBytes - 1) & -abi::kImagePageBytes; };
+  const Fd opened(open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  std::vector<abi::ImageHole> holes;
+  for (off_t data = 0; data >= 0;) {
+    const off_t hole = lseek(opened.get(), data, SEEK_HOLE);
+    if (hole < 0 || hole >= status.st_size) break;
+    data = lseek(opened.get(), hole, SEEK_DATA);
+    if (data < 0 && errno != ENXIO) break;
+    const std::uint64_t end = data < 0 || data >= status.st_size ? round_up(status.st_size) : data & -abi::kImagePageBytes;
+    if (round_up(hole) < end) holes.push_back({round_up(hole), end});
+  }
+  return holes;
+}
+
 Result<> HostTree::Add(const fs::path& path) {
   const fs::path real = TRY(AddWayTo(path));
   ImageNode& node = NodeAt(real);
@@ -55,7 +80,11 @@ Result<> HostTree::Add(const fs::path& path) {
 
 Result<> HostTree::AddSystem() {
   const fs::path usr = TRY(AddWayTo("/usr"));
-  TRY(AddEntries(usr, NodeAt(usr), [&](const fs::path& path) { return path == usr / "local" || leave_out_(path); }));
+  TRY(AddEntries(usr, NodeAt(usr), [&](const fs::path& path) {
+    struct stat status{};  // Root's image is the same as anybody's.
+    const bool is_roots = geteuid() == 0 && lstat(path.c_str(), &status) == 0 && IsOwnersOnly(status);
+    return is_roots || path == usr / "local" || leave_out_(path);
+  }));
   std::vector<fs::path> others = {
       "/bin", "/sbin", "/lib", "/lib64", "/etc/alternatives", "/etc/ld.so.cache", "/etc/os-release", "/etc/services"};
   std::error_code error;
@@ -115,22 +144,48 @@ ImageNode& HostTree::NodeAt(const fs::path& real) {
   return *node;
 }
 
+ImageNode* HostTree::FindFolder(const fs::path& real) {
+  ImageNode* node = &root_;
+  for (const fs::path& part : real.relative_path()) {
+    const auto found = node->entries.find(part);
+    if (found == node->entries.end() || !S_ISDIR(found->second.mode)) return nullptr;
+    node = &found->second;
+  }
+  return node;
+}
+
+void HostTree::ForgetTimeOf(const fs::path& real) {
+  if (ImageNode* folder = FindFolder(real)) folder->time_ns = 0;
+}
+
+void HostTree::DropIfEmpty(const fs::path& real) {
+  const ImageNode* folder = FindFolder(real);
+  if (folder != nullptr && folder->entries.empty()) FindFolder(real.parent_path())->entries.erase(real.filename());
+}
+
 Result<> HostTree::Describe(const fs::path& real, const struct stat& status, ImageNode& node) {
   if (node.mode != 0) return {};
-  node.mode = static_cast<std::uint16_t>(status.st_mode);
-  node.time_ns = TimeOf(status);
+  // The test's user will own it, and may read what this one can.
+  node.mode = static_cast<std::uint16_t>(status.st_mode | S_IRUSR | (S_ISDIR(status.st_mode) ? S_IXUSR : 0));
+  if (!S_ISDIR(status.st_mode)) node.time_ns = TimeOf(status);
   if (S_ISREG(status.st_mode)) {
     const auto [known, is_new] = by_inode_.try_emplace({status.st_dev, status.st_ino}, sources_.size());
     if (is_new) sources_.push_back({real, node.time_ns});
     node.size = status.st_size;
     node.contents = known->second;
+    node.holes = HolesOf(real, status);
+    if (!private_file_ && node.size > 0 && IsOwnersOnly(status)) private_file_ = real;
+    if (is_new && (bytes_ += node.size) > most_bytes_) {
+      return Fail(ErrorKind::kBadInput, "with {}, there is over {} GiB", real.native(), most_bytes_ >> 30);
+    }
   }
   std::error_code error;
   if (S_ISLNK(status.st_mode)) node.target = fs::read_symlink(real, error);
   return error ? CannotPack(real, error) : Result<>();
 }
 
-Result<> HostTree::AddEntries(const fs::path& real, ImageNode& folder, const LeaveOut& leave_out) {
+Result<> HostTree::AddEntries(const fs::path& real, ImageNode& folder, const LeaveOut& leave_out, bool is_closed) {
+  if (struct stat own{}; stat(real.c_str(), &own) == 0) folder.time_ns = std::max<std::uint64_t>(TimeOf(own), 1);
   std::error_code error;
   for (fs::directory_iterator entry(real, error); !error && entry != fs::directory_iterator(); entry.increment(error)) {
     const fs::path& path = entry->path();
@@ -147,7 +202,9 @@ Result<> HostTree::AddEntries(const fs::path& real, ImageNode& folder, const Lea
     }
     ImageNode& node = folder.entries[path.filename()];
     TRY(Describe(path, status, node));
-    if (S_ISDIR(node.mode)) TRY(AddEntries(path, node, leave_out));
+    if (S_ISLNK(node.mode)) links_.push_back(path);
+    if (is_closed && node.size > 0 && !private_file_) private_file_ = path;
+    if (S_ISDIR(node.mode)) TRY(AddEntries(path, node, leave_out, is_closed || IsOwnersOnly(status)));
   }
   return error ? CannotPack(real, error) : Result<>();
 }

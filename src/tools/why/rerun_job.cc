@@ -21,12 +21,16 @@ using Words = std::vector<std::string>;
 // With only that test, and what it needs.
 TestList CutToTest(const TestList& whole, std::uint32_t number) {
   TestList list{.boot = whole.boot, .commands = whole.commands};
+  if (list.commands) list.commands->file_traits.clear();
   std::map<std::uint32_t, std::uint32_t> places;
   const auto take_setup = [&](std::uint32_t& place) {
     TestSetup& setup = list.setups.emplace_back(whole.setups[std::exchange(place, list.setups.size())]);
     for (std::uint32_t& set : setup.file_sets) {
       const auto [now, is_new] = places.emplace(set, list.file_sets.size());
       if (is_new) list.file_sets.push_back(whole.file_sets[set]);
+      if (is_new && list.commands && whole.commands->file_traits.contains(set)) {
+        list.commands->file_traits[now->second] = whole.commands->file_traits.at(set);
+      }
       set = now->second;
     }
   };

@@ -38,6 +38,14 @@ std::optional<mode_t> ModeAt(std::string_view path) {
   return Find(path) == nullptr ? std::nullopt : Find(path)->mode;
 }
 
+PrivateMap<PrivateString, mode_t> UnusualModes() {
+  PrivateMap<PrivateString, mode_t> modes;
+  for (const auto& [path, attributes] : *changed) {
+    if (attributes.mode) modes.emplace(path, *attributes.mode);
+  }
+  return modes;
+}
+
 bool HasTimesAt(std::string_view path) { return Find(path) != nullptr && Find(path)->has_times; }
 
 Attributes& ChangeAttributesAt(const PrivateString& path) {

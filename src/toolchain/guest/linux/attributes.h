@@ -25,6 +25,7 @@ Attributes AttributesAt(std::string_view path);
 // These never read the clock.
 ino_t InodeAt(std::string_view path);
 std::optional<mode_t> ModeAt(std::string_view path);
+PrivateMap<PrivateString, mode_t> UnusualModes();  // By path.
 bool HasTimesAt(std::string_view path);
 Attributes& ChangeAttributesAt(const PrivateString& path);
 // Leaves the usual ones, with a new inode, at `from`.

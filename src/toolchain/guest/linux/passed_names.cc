@@ -1,6 +1,7 @@
 #include "toolchain/guest/linux/passed_names.h"
 
 #include "abi/passed_names.h"
+#include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/file_tree.h"
 #include "toolchain/guest/linux/stored_files.h"
@@ -21,7 +22,11 @@ void TakePassedNames(bool is_boot) {
   std::string_view rest = text;
   while (const std::optional<abi::PassedName> name = abi::PassedName::TakeFrom(rest)) {
     const PrivateString path(name->path);
-    name->kind == kGone ? HideInput(path) : MakeLink(path, PrivateString(name->target));
+    if (name->kind == kMode) {
+      ChangeAttributesAt(path).mode = name->mode();
+    } else {
+      name->kind == kGone ? HideInput(path) : MakeLink(path, PrivateString(name->target));
+    }
   }
 }
 
@@ -31,6 +36,9 @@ void PassNamesOn() {
   for (const PrivateString& path : HiddenInputs()) abi::PassedName{kGone, path, ""}.AppendTo(text);
   for (const auto& [path, target] : MadeNames()) {
     abi::PassedName{target.empty() ? kFolder : kLink, path, target}.AppendTo(text);
+  }
+  for (const auto& [path, mode] : UnusualModes()) {
+    abi::PassedName{kMode, path, std::string_view(abi::PassedName::TargetOfMode(mode))}.AppendTo(text);
   }
   text.append(std::string_view(NewDates()));
   ResizeFile(kPassedNamesFile, 0);

@@ -60,6 +60,7 @@ void Contents::SetFromImage(int image, std::uint64_t offset, std::uint64_t size)
   image_ = image;
   offset_ = offset;
   size_ = size;
+  for (const auto& [begin, end] : HolesInImage(image, offset, PageEnd(size))) holes_.Add(begin - offset, end - offset);
 }
 
 Contents::Place Contents::PlaceForViewing() {
@@ -94,6 +95,7 @@ Result<> Contents::Write(std::uint64_t offset, std::string_view bytes) {
   BeforeChange();
   Grow(offset);
   size_ = std::max(size_, offset + bytes.size());
+  Allocate(offset, bytes.size());
   WriteToSlot(offset_, offset, bytes);
   return {};
 }
@@ -104,6 +106,7 @@ Result<> Contents::Resize(std::uint64_t size) {
   size_ = std::min(size_, size);
   BeforeChange();
   if (shrinks) {
+    holes_.Fill(PageEnd(size), kMostFileBytes);
     ForgetPiecesFrom(offset_ + size);
     Punch(size, kMostFileBytes - size);
   }
@@ -118,6 +121,11 @@ void Contents::Zero(std::uint64_t offset, std::uint64_t count) {
     BeforeReadingPiece(StartOfPiece(offset_ + offset + done));
     Punch(offset + done, some);
   });
+  if (!has_shared_writer()) holes_.Add(PageEnd(offset), std::min(PageStart(offset + count), PageEnd(size_)));
+}
+
+void Contents::Allocate(std::uint64_t offset, std::uint64_t count) {
+  if (count > 0) holes_.Fill(PageStart(offset), PageEnd(offset + count));
 }
 
 Contents::Place Contents::PlaceForMapping(std::uint64_t offset, std::uint64_t size) {
@@ -142,6 +150,7 @@ std::uint64_t Contents::OwnOffset() {
 std::shared_ptr<void> Contents::NoteSharedWriter() {
   BeforeChange();
   may_have_bytes_past_end_ = true;
+  holes_ = {};
   return Share(shared_writer_);
 }
 
@@ -174,6 +183,7 @@ void Contents::KeepInMemory() {
 void Contents::Grow(std::uint64_t size) {
   if (size <= size_) return;
   if (may_have_bytes_past_end_) Punch(size_, size - size_);
+  if (!has_shared_writer()) holes_.Add(PageEnd(size_), PageEnd(size));
   size_ = size;
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include "toolchain/kernel/core/result.h"
+#include "toolchain/kernel/files/holes.h"
 
 namespace tine::kernel {
 
@@ -36,6 +37,10 @@ class Contents {
   Result<> Write(std::uint64_t offset, std::string_view bytes);
   Result<> Resize(std::uint64_t size);
   void Zero(std::uint64_t offset, std::uint64_t count);
+  // As fallocate does, within the file.
+  void Allocate(std::uint64_t offset, std::uint64_t count);
+  // A file has none once it has been mapped for writing, since no call tells which pages are written.
+  const Holes& holes() const { return holes_; }
 
   // For as many of those pages as can be mapped, from the first. If none can, any access at that place faults.
   Place PlaceForMapping(std::uint64_t offset, std::uint64_t size);
@@ -48,6 +53,7 @@ class Contents {
   std::shared_ptr<void> NoteSharedReader();
   bool has_shared_writer() const { return !shared_writer_.expired(); }
   bool has_changed() const { return has_changed_; }
+  void ForgetChanges() { has_changed_ = false; }  // For what the kernel itself has written.
 
   // It has been run as code. A later change then raises `code_writes`.
   void NoteRun() { has_run_ = true; }
@@ -72,6 +78,7 @@ class Contents {
   bool may_have_bytes_past_end_ = false;
   std::uint64_t offset_ = 0;  // Zero until an own one needs a slot.
   std::uint64_t size_ = 0;
+  Holes holes_;
   std::weak_ptr<void> shared_writer_;
   std::weak_ptr<void> shared_reader_;
   std::map<std::uint64_t, std::shared_ptr<const SweptChunk>> swept_chunks_;

@@ -52,8 +52,10 @@ CallResult RegularFile::Write(Buffers& from, Offset offset) {
 
 CallResult RegularFile::Seek(long offset, int whence) {
   if (whence == SEEK_DATA || whence == SEEK_HOLE) {
-    if (static_cast<std::uint64_t>(offset) >= size()) return Error(ENXIO);
-    return position_ = whence == SEEK_DATA ? offset : size();
+    const Holes& holes = inode()->contents.holes();
+    const std::uint64_t found = whence == SEEK_DATA ? holes.NextData(offset) : offset;
+    if (found >= size()) return Error(ENXIO);
+    return position_ = whence == SEEK_DATA ? found : std::min(holes.NextHole(offset), size());
   }
   const auto position = static_cast<long>(offset + (whence == SEEK_CUR ? position_ : whence == SEEK_END ? size() : 0));
   if (position < 0) return Error(EINVAL);

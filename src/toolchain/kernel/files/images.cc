@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 #include <algorithm>
+#include <cstring>
+#include <ranges>
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
 
@@ -38,6 +40,24 @@ const abi::ImageEntry& EntryOf(int image, std::uint64_t number) {
 
 std::string_view TextOf(int image, std::uint64_t offset, std::uint64_t size) {
   return {reinterpret_cast<const char*>(IndexOf(image) + abi::ImageTextOffset(HeaderOf(image)) + offset), size};
+}
+
+std::vector<abi::ImageHole> HolesInImage(int image, std::uint64_t offset, std::uint64_t size) {
+  const std::string_view text = TextOf(image, 0, HeaderOf(image).text_bytes);
+  abi::ImageHoleList list;
+  if (text.size() < sizeof list || !text.ends_with(std::string_view(list.magic))) return {};
+  std::memcpy(&list, text.data() + text.size() - sizeof list, sizeof list);
+  if (list.count > (text.size() - sizeof list) / sizeof(abi::ImageHole)) return {};
+  const auto all = std::views::iota(std::uint64_t{0}, list.count) | std::views::transform([&](std::uint64_t number) {
+                     abi::ImageHole hole;
+                     const std::uint64_t from_end = sizeof list + (list.count - number) * sizeof hole;
+                     std::memcpy(&hole, text.data() + text.size() - from_end, sizeof hole);
+                     return hole;
+                   });
+  std::vector<abi::ImageHole> holes;
+  auto hole = std::ranges::lower_bound(all, offset, {}, [](abi::ImageHole one) { return one.begin; });
+  for (; hole != all.end() && (*hole).end <= offset + size; ++hole) holes.push_back(*hole);
+  return holes;
 }
 
 void LoadFromImage(int image, std::uint64_t offset, std::uint64_t size) {

@@ -48,7 +48,7 @@ struct stat Inode::Status() {
   status.st_rdev = device;
   status.st_size = is_folder() ? kPageBytes : S_ISLNK(mode) ? target.size() : contents.size();
   status.st_blksize = kPageBytes;
-  status.st_blocks = S_ISLNK(mode) ? 0 : PageEnd(status.st_size) / S_BLKSIZE;
+  status.st_blocks = S_ISLNK(mode) ? 0 : (PageEnd(status.st_size) - contents.holes().bytes()) / S_BLKSIZE;
   status.st_atim = ToTimespec(accessed);
   status.st_mtim = ToTimespec(modified);
   status.st_ctim = ToTimespec(changed);
@@ -65,15 +65,16 @@ const std::map<std::string, InodePointer>& Inode::entries() {
         entries_.erase(entry_name);
         continue;
       }
+      const bool amends = (entry.mode & S_IFMT) == abi::kImageKindOfAmended;
+      if (amends && !entries_.contains(entry_name)) continue;
       InodePointer& inode = entries_[entry_name];
-      if (!inode || !inode->is_folder() || !S_ISDIR(entry.mode)) {
+      if (!amends && (!inode || !inode->is_folder() || !S_ISDIR(entry.mode))) {
         inode = Make(entry.mode);
         inode->links = 1;
         inode->parent = shared_from_this();
         inode->name = entry_name;
       }
-      // The test may read and write anywhere, whoever owned the files that were packed.
-      inode->mode = entry.mode | (S_ISDIR(entry.mode) ? S_IRWXU : S_IRUSR | S_IWUSR);
+      inode->mode = (inode->mode & S_IFMT) | (entry.mode & ALLPERMS);
       inode->accessed = inode->modified = inode->changed = entry.time_ns;
       if (S_ISDIR(entry.mode)) inode->AddImageFolder(image, i);
       if (S_ISLNK(entry.mode)) inode->target = TextOf(image, entry.start, entry.size);

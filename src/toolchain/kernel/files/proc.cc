@@ -93,6 +93,9 @@ void AddUnlessPresent(Inode& folder, const std::string& name, std::string_view t
   const InodePointer file = Inode::Make(S_IFREG | 0644);
   std::ignore = file->contents.Write(0, text);
   folder.Add(name, file);
+  // Each step makes it afresh, so it is passed on only if the test changes it.
+  file->contents.ForgetChanges();
+  file->is_new = folder.is_new = false;
 }
 
 }  // namespace
@@ -109,6 +112,7 @@ void AddMachineFiles() {
   for (const char* path : {"/tmp", "/var/tmp", "/dev/shm"}) {
     if (const Result<InodePointer> folder = MakeFolders(path)) (*folder)->mode = S_IFDIR | 01777;
   }
+  RootFolder()->Find("dev")->is_new = false;
   if (const Result<InodePointer> etc = MakeFolders("/etc")) {
     AddUnlessPresent(**etc, "passwd",
                      Text("root:x:0:0::/root:/bin/sh\ntine:x:", kUserId, ":", kUserId, "::/tmp:/bin/sh\n"));

@@ -105,10 +105,10 @@ constexpr TextOfProcess kTexts[] = {
      }},
     {"status", Status}};
 
-InodePointer LinkTo(const InodePointer& inode) {
+InodePointer LinkTo(const InodePointer& inode, const std::string& path = "") {
   if (!inode) return nullptr;
-  return Inode::Make(S_IFLNK | 0777,
-                     {.text = [inode] { return ShownPath(*inode); }, .destination = [inode] { return inode; }});
+  return Inode::Make(S_IFLNK | 0777, {.text = [inode, path] { return path.empty() ? ShownPath(*inode) : path; },
+                                      .destination = [inode] { return inode; }});
 }
 
 // A folder whose entries are numbers.
@@ -126,7 +126,7 @@ InodePointer MakeNumbered(std::function<std::vector<int>()> numbers, std::functi
 }
 
 InodePointer MakeEntry(const std::shared_ptr<Process>& process, int id, const std::string& name) {
-  if (name == "exe") return LinkTo(process->program);
+  if (name == "exe") return LinkTo(process->program, process->program_path);
   if (name == "cwd") return LinkTo(process->folder);
   if (name == "root") return LinkTo(RootFolder());
   if (name == "fd") {

@@ -96,6 +96,7 @@ CallResult Fallocate(int descriptor, int mode, long offset, long size) {
   }
   if (mode == 0 && static_cast<std::uint64_t>(offset + size) > inode.contents.size())
     TRY(Truncate(inode, offset + size));
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) inode.contents.Allocate(offset, size);
   return 0;
 }
 

@@ -37,7 +37,16 @@ Result<std::vector<std::string>> ParseFirstLine(std::string_view start) {
   return words;
 }
 
-Result<> FindWhatToLoad(InodePointer file, ProgramToLoad& next) {
+// An inode knows only one of its names. Empty if `path` leads to that.
+std::string OtherNameOf(const InodePointer& file, const std::string& path) {
+  const Result<Entry> entry = Resolve(AT_FDCWD, path, LastLink::kFollowed);
+  if (!entry || entry->folder->Find(entry->name) != file) return "";
+  if (entry->folder == file->parent && entry->name == file->name) return "";
+  return Text(entry->folder->parent ? entry->folder->Path() : "", "/", entry->name);
+}
+
+// It returns the path of the program, which for a script is its interpreter's.
+Result<std::string> FindWhatToLoad(InodePointer file, ProgramToLoad& next) {
   std::string path = next.path;
   for (int depth = 0;; ++depth) {
     const std::string start = file->contents.Read(0, kFirstLineBytes);
@@ -49,10 +58,10 @@ Result<> FindWhatToLoad(InodePointer file, ProgramToLoad& next) {
     file = TRY(FindProgram(AT_FDCWD, path));
   }
   next.program = TRY(ElfProgram::Read(file));
-  if (next.program.interpreter.empty()) return {};
+  if (next.program.interpreter.empty()) return path;
   next.interpreter =
       TRY(Renaming(ENOEXEC, ELIBBAD, ElfProgram::Read(TRY(FindProgram(AT_FDCWD, next.program.interpreter)))));
-  return {};
+  return path;
 }
 
 void LeaveOldProgram(Process& process, Thread& thread) {
@@ -105,11 +114,13 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   next->arguments = std::move(arguments);
   if (next->arguments.empty()) next->arguments.emplace_back();
   next->environment = std::move(environment);
-  TRY(FindWhatToLoad(file, *next));
+  const std::string loaded = TRY(FindWhatToLoad(file, *next));
+  std::string other_name = OtherNameOf(next->program.file, loaded);
 
   Process& process = ThisProcess();
   LeaveOldProgram(process, ThisThread());
   process.program = next->program.file;
+  process.program_path = std::move(other_name);
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);
   process.next_program = std::move(next);
   return {};

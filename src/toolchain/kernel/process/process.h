@@ -74,6 +74,7 @@ struct Inherited {
   std::array<SignalAction, kLastSignal + 1> actions{};
 
   InodePointer program;
+  std::string program_path;  // Empty unless it was started by another name than its inode's own.
   std::string name;
   std::shared_ptr<const std::string> arguments, environment, auxiliary_vector;  // As /proc has them.
 };
