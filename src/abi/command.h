@@ -88,7 +88,7 @@ inline constexpr std::uint64_t kIsAfterBench = 1 << 18;
 // What is written behind a link from the test's folder to one elsewhere is an output under the link's name. A
 // kLinkedFolder tells of each other link to a folder, before the outputs, and a kMode may follow each output. Without
 // kPassesFilesOn, their paths are from the test's folder.
-inline constexpr std::uint64_t kTellsOfTree = 1 << 24;
+inline constexpr std::uint64_t kTellsOfTree = 1 << 21;
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {

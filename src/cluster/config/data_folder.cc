@@ -17,27 +17,31 @@ using namespace std::chrono_literals;
 
 constexpr std::string_view kMarkPrefix = "cluster-";
 
+std::optional<std::pair<ClusterId, NodeId>> ReadMark(std::string_view name) {
+  if (!name.starts_with(kMarkPrefix)) return std::nullopt;
+  name.remove_prefix(kMarkPrefix.size());
+  const auto cluster = ParseClusterId(name.substr(0, name.find('-')));
+  const auto node = ParseNodeId(name.substr(name.rfind('-') + 1));
+  return cluster && node ? std::optional(std::pair(*cluster, *node)) : std::nullopt;
+}
+
 // Whether `folder` has this node's mark. An error if it has any other.
 Result<bool> IsMarked(const fs::path& folder, const NodeConfig& config) {
   bool is_marked = false;
   std::error_code error;
   for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (!name.starts_with(kMarkPrefix)) continue;
-    const auto [cluster, node] = [whose = std::string_view(name).substr(kMarkPrefix.size())] {
-      const std::size_t dash = std::min(whose.find('-'), whose.size());
-      return std::pair(ParseClusterId(whose.substr(0, dash)), ParseNodeId(whose.substr(whose.rfind('-') + 1)));
-    }();
-    if (!cluster || !node) continue;
-    if (*cluster != config.cluster.id) {
+    const auto mark = ReadMark(entry->path().filename().native());
+    if (!mark) continue;
+    const auto [cluster, node] = *mark;
+    if (cluster != config.cluster.id) {
       return Fail(ErrorKind::kBadInput,
                   "{} belongs to another cluster ({}, where {} says {}); give {} its own data folder, or an empty one",
-                  folder.native(), ToString(*cluster), config.cluster_file.native(), ToString(config.cluster.id),
+                  folder.native(), ToString(cluster), config.cluster_file.native(), ToString(config.cluster.id),
                   ToString(config.id));
     }
-    if (*node != config.id) {
+    if (node != config.id) {
       return Fail(ErrorKind::kBadInput, "{0} belongs to {1}; give it back to {1}, and give {2} its own or an empty one",
-                  folder.native(), ToString(*node), ToString(config.id));
+                  folder.native(), ToString(node), ToString(config.id));
     }
     is_marked = true;
   }
@@ -61,6 +65,14 @@ Result<bool> IsOwn(const NodeConfig& config) {
 }
 
 }  // namespace
+
+bool IsDataFolder(const fs::path& folder) {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder / kVaultFolder, error); entry != end(entry); entry.increment(error)) {
+    if (ReadMark(entry->path().filename().native())) return true;
+  }
+  return false;
+}
 
 // One wrong byte in `data_dir` can name a neighbour's folder, and two nodes in one folder ruin its vault in turn.
 Result<Fd> LockDataFolder(const fs::path& folder) {

@@ -33,6 +33,7 @@ add_executable(tine
   list_compiler.cc
   list_file.cc
   list_images.cc
+  own_files.cc
   list_includes.cc
   list_kinds.cc
   list_placeholders.cc

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "base/process.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "cluster/catalog/job_parts.h"
@@ -24,6 +25,7 @@
 #include "tools/cli/open_service.h"
 #include "tools/cli/provenance.h"
 #include "tools/client/local_world.h"
+#include "tools/image/host_tree.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -131,7 +133,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (list) TRY(job.AddTests(*std::move(list), flags, saved_runs));
   spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
-  spec.provenance = ProvenanceOf(flags, job.source_paths_);
+  spec.provenance = ProvenanceOf(flags, job.source_paths_, job.piped_files_);
+  if (job.images_ && !job.private_file_) job.private_file_ = job.images_->private_file();
+  if (job.private_file_) spec.groups.emplace();
   RunSummary summary = RunSummary::Of({}, spec, RunStatus::kQueued, /*acknowledged=*/false, {});
   baseline.Apply(summary, /*is_alone=*/true);
   spec.baseline = summary.baseline;
@@ -163,7 +167,15 @@ Result<RunId> Job::Submit(RunService& service) {
 
 Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
   source_paths_.push_back(path);
-  return user_files_.Add(path);
+  const FileRef file = TRY(user_files_.Add(path));
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    piped_files_.push_back(file);
+  } else if (!private_file_ && status.st_nlink > 0 && file.size > 0 && IsOwnersOnly(status) &&
+             !path.native().starts_with(SupportFile("").native())) {
+    private_file_ = path;  // Neither a packed folder, which has no name, nor a file of Tine's own.
+  }
+  return file;
 }
 
 Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
@@ -199,8 +211,11 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   for (ListFile::Section& top : file.tops) {
     for (const auto& [name, value] : spec_.job.environment) top.setup.environment.erase(name);
   }
-  const TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs,
-                                        std::bind_front(&Job::AddFile, this), images_.emplace(flags.destinations)));
+  TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this),
+                                  images_.emplace(flags.destinations)));
+  for (const auto& [name, path] : list.commands ? TRY(ListInputs(flags.inputs)) : NamedPaths()) {
+    if (const std::optional<FileTraits> traits = TraitsOf(path)) list.commands->input_traits[name] = *traits;
+  }
   spec_.test_count = list.tests.size();
   spec_.has_waivers = std::ranges::any_of(list.setups, [](const TestSetup& setup) { return !setup.waivers.empty(); });
   const auto blobs = std::make_shared<MemoryBlobs>();

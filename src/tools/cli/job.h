@@ -55,6 +55,9 @@ class Job {
   // Every file of the user's that the job is made from, or reads as it runs.
   const std::vector<std::filesystem::path>& source_paths() const { return source_paths_; }
 
+  // One of them that only its owner may read. The run is then shared with no group.
+  const std::optional<std::filesystem::path>& private_file() const { return private_file_; }
+
   // Stores what `service` lacks. There is no run yet, so the process may end at any point of this.
   Result<> Store(RunService& service, bool attended);
   // Call it once, after Store.
@@ -73,6 +76,8 @@ class Job {
 
   RunSpec spec_;
   LocalFiles user_files_;
+  std::vector<FileRef> piped_files_;
+  std::optional<std::filesystem::path> private_file_;
   std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;
   std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.

@@ -85,11 +85,19 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
   return cluster->Keep(std::move(manifest));
 }
 
+void WarnIfPrivate(const Job& job, const std::string& cluster) {
+  if (cluster.empty() || !job.private_file()) return;
+  Console().Say(fmt::format("tine: warning: only you may read {}, so your groups cannot read this run; to share runs, "
+                            "move that file away or let your group read it",
+                            Quoted(job.private_file()->native())));
+}
+
 Result<ExitCode> Run(const Flags& flags) {
   TRY(DiscardEarlierReports(flags.destinations, flags.job));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
   WarnIfToolsCannotStart(flags.job.program, flags.cluster);
+  WarnIfPrivate(job, flags.cluster);
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
   TRY(PrepareDestinations(destinations));
@@ -111,6 +119,7 @@ Result<ExitCode> Submit(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
   WarnIfToolsCannotStart(flags.job.program, flags.cluster);
+  WarnIfPrivate(job, flags.cluster);
   TRY(job.Store(*service, /*attended=*/false));
   const RunId run = TRY(job.Submit(*service));
   Console console;

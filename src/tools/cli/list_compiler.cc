@@ -37,6 +37,7 @@ class Compiler {
       list_.setups[setup].has_several_seeds = has_several_seeds;
       list_.tests.push_back({std::move(name), seed, setup});
     }
+    if (list_.commands) list_.commands->file_traits = std::move(traits_);
     return std::move(list_);
   }
 
@@ -73,7 +74,7 @@ class Compiler {
       top_sets_.clear();
       std::vector<ListFile::NamedPath> shared = file_.tops[top].files;
       std::erase_if(shared, VariesByTest);
-      if (!shared.empty()) known->second = {AddSet(TRY(ReadFiles(shared, CoversNothing())))};
+      if (!shared.empty()) known->second = {TRY(AddSet(shared))};
     }
     top_sets_ = known->second;
     return {};
@@ -85,17 +86,14 @@ class Compiler {
     CommandSetup command = section.command;
     command.words = written.words;
     command.is_script = written.is_script;
-    for (const auto& [name, path, line] : section.images) {
-      command.images.push_back(TRY(file_.At(line, images_.Add(path, add_file_))));
-    }
-    command.images.push_back(TRY(images_.Add(file_.folder(), add_file_)));
+    command.images = TRY(images_.Add(file_, section.images, add_file_));
     return command;
   }
 
   // Each key has a set of its own, so that a folder is listed once whatever else its tests have.
   Result<> AddOwnFiles(const ListFile::NamedPath& named, TestSetup& setup) {
     const auto [known, is_new] = sets_.try_emplace({named.name, named.path.native()});
-    if (is_new) known->second = AddSet(TRY(ReadFiles({&named, 1}, CoversNothing())));
+    if (is_new) known->second = TRY(AddSet({&named, 1}));
     for (const std::uint32_t earlier : setup.file_sets) {
       const FileSet& others = list_.file_sets[earlier];
       if (RivalIn(others, named.name) == nullptr || !compared_.emplace(earlier, known->second).second) continue;
@@ -110,7 +108,8 @@ class Compiler {
     return file_.Complain(line, fmt::format("with {}, one name is both a file and a folder; rename one", Quoted(name)));
   }
 
-  std::uint32_t AddSet(FileSet files) {
+  Result<std::uint32_t> AddSet(std::span<const ListFile::NamedPath> paths) {
+    FileSet files = TRY(ReadFiles(paths, CoversNothing(), has_commands_ ? &traits_[list_.file_sets.size()] : nullptr));
     bytes_ += Encode(files).size();
     list_.file_sets.push_back(std::move(files));
     return list_.file_sets.size() - 1;
@@ -123,12 +122,14 @@ class Compiler {
     };
   }
 
-  Result<FileSet> ReadFiles(std::span<const ListFile::NamedPath> paths, const MayLeaveOut& may_leave_out) {
+  Result<FileSet> ReadFiles(std::span<const ListFile::NamedPath> paths, const MayLeaveOut& may_leave_out,
+                            TraitsByName* traits = nullptr) {
     FileSet files;
     for (const auto& [key, top, line] : paths) {
       for (const auto& [name, path] : TRY(file_.At(line, ListFilesBelow("the list", key, top, may_leave_out)))) {
         TRY(CheckFits(name, line, files));
         files[name] = TRY(file_.At(line, ReadFile(path)));
+        if (const auto own = traits != nullptr ? TraitsOf(path) : std::nullopt) (*traits)[name] = *own;
       }
     }
     return files;
@@ -147,7 +148,9 @@ class Compiler {
   const FileSet& inputs_;
   const AddListedFile& add_file_;
   ListImages& images_;
+  const bool has_commands_ = file_.HasCommands();
   TestList list_;
+  std::map<std::uint32_t, TraitsByName> traits_;
   std::uint64_t bytes_ = 0;
   std::vector<std::uint32_t> top_sets_;
   std::map<std::uint32_t, std::vector<std::uint32_t>> sets_by_top_;

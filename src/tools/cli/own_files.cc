@@ -2,9 +2,9 @@
 
 #include <ranges>
 
-#include "base/own_folder.h"
 #include "base/quoted.h"
 #include "cluster/config/config.h"
+#include "cluster/config/data_folder.h"
 #include "tools/cli/console.h"
 #include "tools/cli/user_file.h"
 #include "tools/client/home.h"
@@ -16,16 +16,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// An empty file, in a folder of Tine's that has no other mark, such as that of tine-slurm's logs.
+constexpr const char* kOwnFolderMarker = ".tine-folder";
+
 fs::path Real(const fs::path& path) {
   std::error_code ignored;
   const fs::path real = fs::weakly_canonical(fs::absolute(path, ignored), ignored);
   return real.has_filename() ? real : real.parent_path();
 }
 
-// The marker of a cluster's, a node's or a user's folder, from the first release on, is the cluster's configuration.
+// The mark of a cluster's, a node's or a user's folder is the cluster's configuration, with its checksum.
 bool IsMarked(const fs::path& folder) {
   std::error_code ignored;
-  if (fs::exists(folder / kOwnFolderMarker, ignored)) return true;
+  if (fs::exists(folder / kOwnFolderMarker, ignored) || IsDataFolder(folder)) return true;
   if (!fs::is_regular_file(folder / kClusterFile, ignored)) return false;
   if (ClusterConfig::Load(folder / kClusterFile)) return true;
   if (!fs::is_directory(folder / kCredentialsFolder, ignored)) return false;
