@@ -52,8 +52,8 @@ struct ImageEntry {
   std::uint64_t size = 0;
 };
 
-// If any file has holes, the text ends with an ImageHole for each, in ascending order, and then an ImageHoleList. A hole
-// is whole pages of the image, which are zeros. So a reader that ignores the list still has the right bytes.
+// If any file has holes, the text ends with an ImageHole for each, in ascending order, and then an ImageHoleList. A
+// hole is whole pages of the image, which are zeros. So a reader that ignores the list still has the right bytes.
 struct ImageHole {
   std::uint64_t begin = 0;
   std::uint64_t end = 0;

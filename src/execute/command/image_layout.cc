@@ -23,13 +23,12 @@ struct Listing {
     if (name.size() > abi::kMostImageNameBytes || node.target.size() > abi::kMostImageTargetBytes) {
       return Fail(ErrorKind::kBadInput, "the name or the target of {} is too long for an image", Quoted(name));
     }
-    entries.push_back(
-        {.name_offset = static_cast<std::uint32_t>(text.size()),
-         .name_bytes = static_cast<std::uint16_t>(name.size()),
-         .mode = node.mode,
-         .time_ns = std::min(node.time_ns, abi::kLatestImageTimeNs),
-         .start = S_ISLNK(node.mode) ? text.size() + name.size() : 0,
-         .size = S_ISLNK(node.mode) ? node.target.size() : node.size});
+    entries.push_back({.name_offset = static_cast<std::uint32_t>(text.size()),
+                       .name_bytes = static_cast<std::uint16_t>(name.size()),
+                       .mode = node.mode,
+                       .time_ns = std::min(node.time_ns, abi::kLatestImageTimeNs),
+                       .start = S_ISLNK(node.mode) ? text.size() + name.size() : 0,
+                       .size = S_ISLNK(node.mode) ? node.target.size() : node.size});
     nodes.push_back(&node);
     text += name + node.target;
     if (bytes() <= abi::kMostImageIndexBytes) return {};
@@ -107,10 +106,11 @@ Result<ImageLayout> ImageLayout::Of(const ImageNode& root) {
   if (holes.count > 0) listing.text += AsText(BytesOf(holes));
   layout.image_bytes = RoundUp(end, abi::kImagePageBytes);
 
-  const abi::ImageHeader header = {.entry_count = static_cast<std::uint32_t>(listing.entries.size()),
-                                   .text_bytes = listing.text.size(),
-                                   .image_bytes = layout.image_bytes,
-                                   .newest_time_ns = std::ranges::max(listing.entries, {}, &abi::ImageEntry::time_ns).time_ns};
+  const abi::ImageHeader header = {
+      .entry_count = static_cast<std::uint32_t>(listing.entries.size()),
+      .text_bytes = listing.text.size(),
+      .image_bytes = layout.image_bytes,
+      .newest_time_ns = std::ranges::max(listing.entries, {}, &abi::ImageEntry::time_ns).time_ns};
   Append(layout.index, BytesOf(header));
   for (const abi::ImageEntry& entry : listing.entries) Append(layout.index, BytesOf(entry));
   Append(layout.index, AsBytes(listing.text));

@@ -20,7 +20,7 @@ struct ImageNode {
   std::map<std::string, ImageNode> entries;  // Of a folder.
   std::string target;                        // Of a link.
   std::uint64_t size = 0;                    // Of a file.
-  std::size_t contents = 0;  // Of a file: the caller's number for its bytes. Equal ones are stored once.
+  std::size_t contents = 0;           // Of a file: the caller's number for its bytes. Equal ones are stored once.
   std::vector<abi::ImageHole> holes;  // Of a file, from its start and in order. The same for equal `contents`.
 };
 

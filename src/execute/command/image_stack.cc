@@ -28,7 +28,9 @@ class Index {
   std::string_view Text(std::uint64_t offset, std::uint64_t size) const {
     return AsText(image_.subspan(abi::ImageTextOffset(header_) + offset, size));
   }
-  std::string_view Name(std::uint64_t number) const { return Text(Entry(number).name_offset, Entry(number).name_bytes); }
+  std::string_view Name(std::uint64_t number) const {
+    return Text(Entry(number).name_offset, Entry(number).name_bytes);
+  }
 
   std::optional<abi::ImageEntry> Find(const abi::ImageEntry& folder, std::string_view name) const {
     const auto numbers = std::views::iota(folder.start, folder.start + folder.size);
@@ -79,7 +81,8 @@ ImageStack::Entry ImageStack::At(const fs::path& real) const {
     }
     if (!entry) continue;
     if (entry->mode == abi::kImageModeOfGone) return {};
-    return {entry->mode, entry->time_ns, std::string(S_ISLNK(entry->mode) ? index.Text(entry->start, entry->size) : "")};
+    return {entry->mode, entry->time_ns,
+            std::string(S_ISLNK(entry->mode) ? index.Text(entry->start, entry->size) : "")};
   }
   return {};
 }

@@ -105,7 +105,8 @@ Result<> CommandAttempt::AddImages(CommandSpec& spec) {
   for (const FileRef& image : command().images) spec.images.push_back(TRY(context_.images->MemoryOf(image)));
   const CommandPlace& place = *test_.list()->commands;
   std::vector<FilesImage::Given> sets;
-  if (!context_.job.inputs.empty()) sets.push_back({&context_.job.inputs, keeps_trees() ? &place.input_traits : nullptr});
+  if (!context_.job.inputs.empty())
+    sets.push_back({&context_.job.inputs, keeps_trees() ? &place.input_traits : nullptr});
   for (const std::uint32_t set : test_.setup().file_sets) {
     const bool has_traits = keeps_trees() && place.file_traits.contains(set);
     sets.push_back({&test_.list()->file_sets[set], has_traits ? &place.file_traits.at(set) : nullptr});
@@ -123,9 +124,9 @@ Result<> CommandAttempt::AddImages(CommandSpec& spec) {
     TRY(spec.images[number]->LoadIndex(std::bind_front(&CommandAttempt::ReadImage, this, number)));
     below.Add(spec.images[number]->bytes());
   }
-  files_image_ = TRY(FilesImage::Make(sets, spec.folder, newest_ns + kNsPerSecond,
-                                      step_ != nullptr ? step_->earlier : PassedFiles(),
-                                      keeps_trees() ? &below : nullptr));
+  files_image_ =
+      TRY(FilesImage::Make(sets, spec.folder, newest_ns + kNsPerSecond,
+                           step_ != nullptr ? step_->earlier : PassedFiles(), keeps_trees() ? &below : nullptr));
   files_memory_ = spec.images.emplace_back(TRY(ImageMemory::Make(files_image_->image_bytes())));
   return {};
 }

@@ -64,7 +64,7 @@ class TestSteps {
   // These two are for Conclude.
   std::string names_;                // The abi::PassedNames of the parts that have run.
   std::vector<std::string> copies_;  // What CopyFilesOfLinkedFolders has made.
-  LineCounts lines_;  // Of the text of the parts that have run.
+  LineCounts lines_;                 // Of the text of the parts that have run.
 };
 
 }  // namespace tine

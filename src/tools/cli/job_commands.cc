@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/quoted.h"
 #include "data/store/mirrors.h"
 #include "net/deadline.h"
 #include "runs/run/run_id.h"
@@ -87,9 +88,10 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
 
 void WarnIfPrivate(const Job& job, const std::string& cluster) {
   if (cluster.empty() || !job.private_file()) return;
-  Console().Say(fmt::format("tine: warning: only you may read {}, so your groups cannot read this run; to share runs, "
-                            "move that file away or let your group read it",
-                            Quoted(job.private_file()->native())));
+  Console().Say(
+      fmt::format("tine: warning: only you may read {}, so your groups cannot read this run; to share runs, "
+                  "move that file away or let your group read it",
+                  Quoted(job.private_file()->native())));
 }
 
 Result<ExitCode> Run(const Flags& flags) {

@@ -109,8 +109,8 @@ Result<ListImages::Image> ListImages::Pack(const fs::path& folder, bool is_lists
   TRY(tree.AddWayTo(folder));
   // Users know their files by the links through which their shell came, as from /proj to one disk or another.
   const char* const current = std::getenv("PWD");
-  if (std::error_code ignored; is_lists && current != nullptr && fs::equivalent(current, ".", ignored) &&
-                               current != fs::current_path(ignored)) {
+  if (std::error_code ignored;
+      is_lists && current != nullptr && fs::equivalent(current, ".", ignored) && current != fs::current_path(ignored)) {
     TRY(tree.AddWayTo(current));
   }
   Image image = TRY(Write(tree, folder, add_file));

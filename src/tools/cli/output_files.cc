@@ -202,7 +202,8 @@ Result<> RemoveLinksInTheWay(const fs::path& folder, std::span<const Output> out
         if (!S_ISLNK(status.st_mode)) continue;
         std::error_code ignored;
         const fs::path target = fs::read_symlink(path, ignored);
-        if (unlink(path.c_str()) != 0) return FailWithErrno("cannot put an output in place of the link " + path.native());
+        if (unlink(path.c_str()) != 0)
+          return FailWithErrno("cannot put an output in place of the link " + path.native());
         console.Say(fmt::format("tine: the run's files replace the link {}; {} is as it was", Quoted(path.native()),
                                 Quoted(target.native())));
       }

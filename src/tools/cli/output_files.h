@@ -12,8 +12,8 @@ namespace tine {
 struct Output {
   std::string_view name;
   FileRef contents;
-  TaskId origin;                     // Empty if the run has saved it.
-  std::uint64_t unstored_bytes = 0;  // At its start, where it has zeros. See abi::user_folder::kUnstoredSuffix.
+  TaskId origin;                      // Empty if the run has saved it.
+  std::uint64_t unstored_bytes = 0;   // At its start, where it has zeros. See abi::user_folder::kUnstoredSuffix.
   std::optional<std::uint16_t> mode;  // See execute/task/output_modes.h.
 
   // Within the folder that it is written to. Of a file that was only appended to, the rest goes under .tine-appended.

@@ -65,7 +65,8 @@ std::vector<abi::ImageHole> HolesOf(const fs::path& file, const struct stat& sta
     if (hole < 0 || hole >= status.st_size) break;
     data = lseek(opened.get(), hole, SEEK_DATA);
     if (data < 0 && errno != ENXIO) break;
-    const std::uint64_t end = data < 0 || data >= status.st_size ? round_up(status.st_size) : data & -abi::kImagePageBytes;
+    const std::uint64_t end =
+        data < 0 || data >= status.st_size ? round_up(status.st_size) : data & -abi::kImagePageBytes;
     if (round_up(hole) < end) holes.push_back({round_up(hole), end});
   }
   return holes;
