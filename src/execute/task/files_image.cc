@@ -231,10 +231,13 @@ Result<FilesImage> FilesImage::Make(std::span<const Given> sets, const std::stri
   for (const std::string_view path : dated) {
     if (ImageNode* node = amend(path)) node->time_ns = dates.Of(path).value_or(time_ns);
   }
+  std::map<fs::path, std::uint64_t> written_ns;  // Links may give one file several names, and its last write counts.
   for (const auto& [path, file] : passed.files) {
     const fs::path real = overlay.RealPath(path, /*follows_last=*/true);
     FileTraits& told = traits[path];
     told.time_ns = dated.contains(path) ? dates.Of(path).value_or(time_ns) : dates.next_ns();
+    if (written_ns[real] > told.time_ns) continue;
+    written_ns[real] = told.time_ns;
     if (const std::uint16_t old = overlay.At(real).mode; told.mode == 0) {
       told.mode = below == nullptr ? kModeOfUnknown : old == 0 || S_ISDIR(old) ? kModeOfNewFile : old;
     }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/glob.h"
+#include "execute/command/image_stack.h"
 #include "execute/command/linked_folders.h"
 #include "execute/command/waveforms.h"
 #include "execute/task/command_attempt.h"
@@ -361,12 +362,25 @@ Result<> TestSteps::CopyFilesOfLinkedFolders(const StepRecord& after) {
     if (name.kind == kLinkedFolder) add(name.path, std::string(name.target));
   });
   if (targets.empty()) return {};
+  // The bench may have named a file through a link that it could not see, and `after` has changed it by its own name.
+  std::set<std::string_view> changed;
+  ForEachPassedName(after.names, [&](const abi::PassedName& name) {
+    if (name.kind == kGone || after.files.contains(std::string(name.path))) changed.insert(name.path);
+  });
+  const TargetAt target_at = [&](const std::filesystem::path& path) {
+    const auto found = targets.find(folder_.NameOf(path.native()).value_or("") + "/");
+    return found == targets.end() ? "" : folder_.PathOf(found->second);
+  };
+  for (const std::string& name : TRY(files_.Names())) {
+    if (name.starts_with('/')) continue;
+    const std::string own = FollowPath(folder_.PathOf(name), target_at);
+    if (own != folder_.PathOf(name) && changed.contains(own)) files_.Forget(name);
+  }
   const TestSetup& setup = test_.setup();
   const LinkedFolders linked(targets, NamedGlobsOf(test_, setup.before ? *setup.before : *setup.after));
   for (const std::string& name : TRY(files_.Names())) {
     if (name.starts_with('/')) continue;
     for (const std::string& other : linked.OtherNamesOf(name)) {
-      if (after.files.contains(folder_.PathOf(name))) files_.Forget(other);  // The bench may have used that name.
       if (const auto found = TRY(files_.LookUp(other)); found != abi::LookUp::kNothing) continue;
       TRY(CopyInto(files_, other, TRY(files_.SealWithMaker(name)), blobs_));
       copies_.push_back(other);
