@@ -66,7 +66,7 @@ Result<bool> IsOwn(const NodeConfig& config) {
 
 }  // namespace
 
-bool IsDataFolder(const fs::path& folder) {
+bool HasMarkedVault(const fs::path& folder) {
   std::error_code error;
   for (fs::directory_iterator entry(folder / kVaultFolder, error); entry != end(entry); entry.increment(error)) {
     if (ReadMark(entry->path().filename().native())) return true;

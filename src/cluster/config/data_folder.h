@@ -17,7 +17,7 @@ inline constexpr const char* kCheckpointFolder = "checkpoints";
 std::string MarkOf(const NodeConfig& config);
 
 // Whether it has a vault, and the mark of any node.
-bool IsDataFolder(const std::filesystem::path& folder);
+bool HasMarkedVault(const std::filesystem::path& folder);
 
 // Makes a private folder, and keeps other processes out for as long as the result is open.
 Result<Fd> LockDataFolder(const std::filesystem::path& folder);

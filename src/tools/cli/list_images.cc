@@ -147,8 +147,8 @@ Result<std::optional<FileRef>> ListImages::PackLinked(std::span<const Image* con
     if (!end) continue;
     if (!first) first = link;
     const std::size_t known_links = tree.links().size();
-    const Result<> added = is_given(*end) ? tree.AddWayTo(link).transform([](const fs::path&) {}) : tree.Add(link);
-    if (!added) {
+    TRY(tree.AddWayTo(link));
+    if (const Result<> added = is_given(*end) ? Result<>() : tree.Add(link); !added) {
       return Fail(ErrorKind::kBadInput,
                   "cannot pack what the link {} leads to: {}; remove the link, or put {} in an image with `tine image`",
                   link.native(), added.error().message, end->native());

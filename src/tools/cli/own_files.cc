@@ -28,7 +28,7 @@ fs::path Real(const fs::path& path) {
 // The mark of a cluster's, a node's or a user's folder is the cluster's configuration, with its checksum.
 bool IsMarked(const fs::path& folder) {
   std::error_code ignored;
-  if (fs::exists(folder / kOwnFolderMarker, ignored) || IsDataFolder(folder)) return true;
+  if (fs::exists(folder / kOwnFolderMarker, ignored) || HasMarkedVault(folder)) return true;
   if (!fs::is_regular_file(folder / kClusterFile, ignored)) return false;
   if (ClusterConfig::Load(folder / kClusterFile)) return true;
   if (!fs::is_directory(folder / kCredentialsFolder, ignored)) return false;
