@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from harness.images import image_of
 from harness.listed import write_list
 
 TOOL = Path(__file__).parent / "programs/tree_tool.cc"
@@ -34,7 +33,7 @@ def make_project(top, seed):
     """The list is in `list`, `image` names `named`, `files` names `given`, and only links lead to `far`."""
     draw = random.Random(seed)
     seconds = draw.sample(range(10**9, LAST_OLD_SECOND), 200)
-    folders = [top / name for name in ("list", "named", "far/a", "far/b")]
+    folders = [top / name for name in ("list", "list/own", "named", "far/a", "far/b")]
     for number in range(5):
         folders.append(draw.choice(folders[:1] + folders) / f"d{number}")
     for folder in [*folders, top / "given/sub"]:
@@ -120,6 +119,7 @@ def check_delivery(out, folder, old, case):
 def test_every_part_and_the_out_folder_have_the_tree_that_linux_gives(seed, tine, tmp_path, compile_program):
     draw, top, tool = random.Random(seed), tmp_path / "project", tmp_path / "tool"
     subprocess.run(["g++", "-std=c++20", "-static", TOOL, "-o", tool], check=True)
+    tine.check("image", "-o", tmp_path / "tool.img", tool)
     make_project(top, seed)
     names = {path: str(path.relative_to(top / "list")) for path in paths_in(top / "list")}
     folders = [name for path, name in names.items() if path.is_dir()]
@@ -129,7 +129,7 @@ def test_every_part_and_the_out_folder_have_the_tree_that_linux_gives(seed, tine
     for number in range(TESTS):
         first, last = ([str(tool), *draw_orders(draw, files, folders)] for _ in range(2))
         tests[f"t{number}"] = {"before": first, "args": draw_bench(draw, folders), "after": last} if number % 4 else {"command": first}
-    listed = write_list(top / "list", tests, image=[str(image_of(paths=(str(tool),))), "../named"], files={given_at: "../given"})
+    listed = write_list(top / "list", tests, image=["../../tool.img", "../named"], files={given_at: "../given"})
     ran = tine("run", "--tests", listed, "--out", tmp_path / "out", compile_program(TOOL), umask=0o022)
     assert ran.code == 0, ran
 
@@ -137,8 +137,10 @@ def test_every_part_and_the_out_folder_have_the_tree_that_linux_gives(seed, tine
         test = tests[name]
         parts = [test["command"]] if "command" in test else [test["before"], [tool, *test["args"]], test["after"]]
         text, old = run_natively(parts, tmp_path / name, seed, given_at)
-        assert without_dates((tmp_path / "out" / name / "stdout.log").read_text()) == without_dates(text), (name, test)
-        check_delivery(tmp_path / "out" / name, tmp_path / name / "list", old, test)
+        own = (tmp_path / "out" / name / "stdout.log").read_text()
+        for ours, theirs in zip(own.split("tree\n"), text.split("tree\n"), strict=True):
+            assert without_dates(ours) == without_dates(theirs), f"{name}: {test}"
+        check_delivery(tmp_path / "out" / name, tmp_path / name / "list", old, f"{name}: {test}")
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(compare, tests))

@@ -66,12 +66,11 @@ class Overlay {
 
   // Call it before `path` is made.
   void DateFolderIfNew(const fs::path& path, std::uint64_t time_ns) {
-    if (At(path).mode != 0) return;
-    if (ImageNode* folder = Amend(path.parent_path())) {
-      folder->time_ns = std::max(folder->time_ns, time_ns);
-    } else if (below_ != nullptr) {
-      DateFolderIfNew(path.parent_path(), time_ns);
-    }
+    if (below_ == nullptr || At(path).mode != 0) return;
+    DateFolderIfNew(path.parent_path(), time_ns);
+    MakeFolder(path.parent_path());
+    ImageNode& folder = MakeWayTo(path.parent_path());
+    folder.time_ns = std::max(folder.time_ns, time_ns);
   }
 
  private:

@@ -373,8 +373,9 @@ Result<> TestSteps::CopyFilesOfLinkedFolders(const StepRecord& after) {
   };
   for (const std::string& name : TRY(files_.Names())) {
     if (name.starts_with('/')) continue;
-    const std::string own = FollowPath(folder_.PathOf(name), target_at);
-    if (own != folder_.PathOf(name) && changed.contains(own)) files_.Forget(name);
+    const std::filesystem::path path = folder_.PathOf(name);
+    const std::string own = FollowPath(path.parent_path(), target_at) / path.filename();
+    if (own != path.native() && changed.contains(own)) files_.Forget(name);
   }
   const TestSetup& setup = test_.setup();
   const LinkedFolders linked(targets, NamedGlobsOf(test_, setup.before ? *setup.before : *setup.after));

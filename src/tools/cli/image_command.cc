@@ -43,6 +43,7 @@ Result<ExitCode> MakeImage(const Flags& flags) {
   tree.ForgetTimeOf(fs::weakly_canonical(fs::absolute(flags.output, ignored), ignored).parent_path());
   const ImageLayout layout = TRY(tree.LayOut());
   TRY(MakeUserFolder(flags.output.parent_path()));
+  RemoveDraftsOf({&flags.output, 1});
   TRY(WriteUserFile(flags.output, [&](std::ostream& file) {
     return tree.Write(layout, [&](ByteView bytes) -> Result<> {
       if (file << AsText(bytes)) return {};

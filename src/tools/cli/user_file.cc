@@ -105,8 +105,8 @@ Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
     TRY(Fill(is_nameless ? nameless : draft, path, fill));
     if (is_nameless) CopyOwnerAndMode(*target, file);
     sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // So that many files share the wait for the disk.
-    if (sync && fsync(file.get()) != 0 && errno != EINVAL) return FailWithErrno("cannot write " + path.native());
     if (is_nameless) TRY(NameFile(file, draft));
+    if (sync) TRY(Sync(draft));
     if (rename(draft.c_str(), target->c_str()) == 0) return {};
     return FailWithErrno("cannot write " + path.native());
   }();

@@ -1,5 +1,5 @@
-// Changes and describes a tree of files, as a bench, as a command or natively. Each argument is VERB or VERB=PATH,NUMBER.
-// It looks at permissions itself, so that root gets the same results as anybody.
+// Changes and describes a tree of files, as a bench, as a command or natively. Each argument is VERB or
+// VERB=PATH,NUMBER. It looks at permissions itself, so that root gets the same results as anybody.
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -61,6 +61,7 @@ void Obey(const std::string& verb, const fs::path& path, int number) {
   const bool exists = stat(path.c_str(), &status) == 0;
   const bool is_file = exists && S_ISREG(status.st_mode);
   const std::array<timespec, 2> past = {timespec{number, 0}, timespec{number, 0}};
+  if (verb == "show") std::puts("tree");
   if (verb == "show") Show(".", 1);
   if (verb == "mode") std::printf("%s mode %o 0 \n", path.c_str(), is_file ? status.st_mode & ALLPERMS : 0);
   if (verb == "way") fs::create_directories(path, error);

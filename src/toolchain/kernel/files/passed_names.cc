@@ -39,6 +39,7 @@ struct Comparison {
       const bool is_new = is_all_new || (stays && present->is_new);
       if (stays && !is_new && !S_ISLNK(old->mode) && !present->contents.has_changed()) {
         if (present->mode != old->mode) SendMode(path, *present);
+        if (present->mode != old->mode && !alias.empty()) SendMode(alias + name, *present);
         if (present->modified != old->modified) AddTime(path, *present);
       }
       if (!old->is_folder()) continue;
