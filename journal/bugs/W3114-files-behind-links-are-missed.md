@@ -1,0 +1,27 @@
+# W3114: files behind a link are missing, hidden or not searched, and the suite passes
+
+**Status:** fixed
+
+**Found by:** three independent testers: of commands, of reports, and of a newcomer's use
+
+**Showed:**
+
+1. A log with an error, in a folder that was a link, was neither searched nor delivered.
+2. One of `files` below a linked folder hid the rest of that folder.
+3. Cases behind a link in the list's folder were missing, so `make` ran the others and passed.
+4. In a project that the shell had reached through a link, a command lacked the files' usual paths.
+5. A program that was started by a second hard link was told its first name, and loaded the other folder's library.
+
+**Cause:** Each border had its own idea of a link, and none followed one to a folder.
+
+**Fix:** See [the decision](../one-tree-of-files.md).
+
+1. The kernel delivers what was written behind a link to a folder elsewhere. `LinkedFolders` adds the other names that a list's globs ask for.
+2. The node lays `files`, and what a bench wrote, over the images by following their links.
+3. What a packed folder's links lead to is packed too, unless the test's images have it. Past 8 GiB the job is refused with the link's name.
+4. The links in `$PWD` are packed.
+5. A process keeps the name by which its program was found.
+
+**Test:** `tests/linux_commands/test_generated_trees.py` compares random trees with Linux. `tests/linux_commands/test_borders_of_files.py` has each case.
+
+**Cost:** COSTS A link to a large folder that no test uses now makes each submission pack it, or refuses the job. A path through a link that is neither in `$PWD` nor on the way to anything named is still absent, like any file outside the images.
