@@ -10,6 +10,8 @@ namespace tine::kernel {
 
 void MapImages();
 Nanoseconds NewestTimeInImages();
+// In order, and each once.
+std::vector<Nanoseconds> TimesInImagesAfter(Nanoseconds time);
 
 const abi::ImageEntry& EntryOf(int image, std::uint64_t number);
 std::string_view TextOf(int image, std::uint64_t offset, std::uint64_t size);

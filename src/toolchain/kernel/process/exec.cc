@@ -5,6 +5,7 @@
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/futex.h"
 #include "toolchain/kernel/process/loader.h"
+#include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
 #include "toolchain/kernel/process/turns.h"
 
@@ -74,8 +75,10 @@ void LeaveOldProgram(Process& process, Thread& thread) {
   process.posix_timers.clear();
   process.exit_signal = SIGCHLD;
   process.has_run_program = true;
+  process.has_asked_time_of_file = false;
   process.holds_parent = false;
-  if (process.space.use_count() == 1) return;
+  // Within the call, since a timeout is replayed by its count of calls, and a mapping decides whether a file is delivered.
+  if (process.space.use_count() == 1) return process.space->DropWriters();
   process.space = std::make_shared<AddressSpace>();
   ForkHostProcess(*process.space);
 }
@@ -121,8 +124,10 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   LeaveOldProgram(process, ThisThread());
   process.program = next->program.file;
   process.program_path = std::move(other_name);
+  process.interpreter = next->interpreter ? next->interpreter->file : nullptr;
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);
   process.next_program = std::move(next);
+  SpendOnProgram();
   return {};
 }
 
