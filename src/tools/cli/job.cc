@@ -18,6 +18,7 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/baseline.h"
 #include "tools/cli/environment_flag.h"
+#include "tools/cli/job_place.h"
 #include "tools/cli/labels.h"
 #include "tools/cli/list_kinds.h"
 #include "tools/cli/list_waivers.h"
@@ -34,9 +35,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // A program that was built for other rules passes: refusing it is up to whoever would run it.
-Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, const JobFlags& flags,
+Result<> CheckProgram(const fs::path& path, const Result<abi::Descriptor>& descriptor, const JobFlags& flags,
                       const std::optional<ListFile>& list) {
-  const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, file).ReadAll()));
   Result<> verdict = descriptor ? Result<>() : std::unexpected(descriptor.error());
   const bool has_variables = !flags.environment.empty() || (list && list->HasVariables());
   if (verdict && list) verdict = CheckRulesHaveLists(descriptor->rules_version);
@@ -136,9 +136,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.provenance = ProvenanceOf(flags, job.source_paths_, job.piped_files_);
   if (job.images_ && !job.private_file_) job.private_file_ = job.images_->private_file();
   if (job.private_file_) spec.groups.emplace();
-  RunSummary summary = RunSummary::Of({}, spec, RunStatus::kQueued, /*acknowledged=*/false, {});
-  baseline.Apply(summary, /*is_alone=*/true);
-  spec.baseline = summary.baseline;
+  spec.is_gate = flags.is_gate;
+  if (flags.name.empty()) spec.place = PlaceOfJob(flags.program, flags.tests.value_or(""));
+  spec.baseline = TRY(baseline.ChooseFor(saved_runs, spec));
   return job;
 }
 
@@ -185,7 +185,9 @@ Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& l
   const fs::path path = is_named ? flags.program : EmptyBenchPath();
   TRY(CheckCouldBeProgram(path));
   spec_.job.program = TRY(AddFile(path));
-  return CheckProgram(path, spec_.job.program, user_files_, flags, list);
+  const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(user_files_, spec_.job.program).ReadAll()));
+  if (descriptor) rules_version_ = descriptor->rules_version;
+  return CheckProgram(path, descriptor, flags, list);
 }
 
 Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs) {
@@ -217,7 +219,8 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
     if (const std::optional<FileTraits> traits = TraitsOf(path)) list.commands->input_traits[name] = *traits;
   }
   spec_.test_count = list.tests.size();
-  spec_.has_waivers = std::ranges::any_of(list.setups, [](const TestSetup& setup) { return !setup.waivers.empty(); });
+  AddWaivers(file, rules_version_, list);
+  spec_.has_waivers = !file.waivers.empty();
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);
