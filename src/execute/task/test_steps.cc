@@ -213,6 +213,7 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   TRY(CopyLinkedFiles(passed));
   names_ = passed.names;
   TRY(CopyFilesOfLinkedFolders({}));
+  test_.set_files_of_before(LogsOfBefore(before));
   if (!failure && misuse && result.outcome == Outcome::kOk) failure = {.reason = *misuse};
   if (!failure && test_.setup().after && (judged = TRY(test_.FindErrors(result, blobs_))).may_go_on) {
     result = {.test = result.test};
@@ -227,6 +228,7 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
     result.test->timed_out = failure->timed_out;
   }
   TRY(DropUnlistedOutputs());
+  test_.set_files_of_before(LogsOfBefore(before));
   TRY(test_.Conclude(result, blobs_, std::move(judged)));
   TRY(PutTextFirst(before, result));
   AddOutputModes(ModesOfOutputs(), test_.name(), blobs_.task(), result);
@@ -256,8 +258,9 @@ Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before,
     const std::optional<std::string> name = folder_.NameOf(link);
     if (name && !earlier.files.contains(link)) files_.Forget(*name);
   }
-  for (const std::string& name : std::exchange(copies_, {})) files_.Forget(name);
+  for (const auto& [name, original] : std::exchange(copies_, {})) files_.Forget(name);
   TRY(Adopt(after));
+  for (const std::string& path : after.files | std::views::keys) written_since_before_.insert(path);
   ForEachPassedName(after.names, [&](const abi::PassedName& name) {
     if (name.kind == kGone) earlier.files.erase(std::string(name.path));
   });
@@ -320,6 +323,7 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
   for (const abi::PassedName& hole : holes) {
     if (!written.contains(hole.path)) hole.AppendTo(passed.names);
   }
+  for (const std::string_view path : written) written_since_before_.emplace(path);
   const auto is_written = [&](const std::string& path) { return written.contains(path); };
   if (const auto reason = FindWrittenHardLink(before, is_written)) misuse = "the bench " + *reason;
   if (const auto reason = FindZeroTime(of_bench, passed); reason && test_.setup().after) {
@@ -390,7 +394,7 @@ Result<> TestSteps::CopyFilesOfLinkedFolders(const StepRecord& after) {
     for (const std::string& other : linked.OtherNamesOf(name)) {
       if (const auto found = TRY(files_.LookUp(other)); found != abi::LookUp::kNothing) continue;
       TRY(CopyInto(files_, other, TRY(files_.SealWithMaker(name)), blobs_));
-      copies_.push_back(other);
+      copies_[other] = name;
     }
   }
   return {};
@@ -404,6 +408,19 @@ OutputModes TestSteps::ModesOfOutputs() const {
     if (name && changed.kind == kMode) modes[*name] = changed.mode();
   });
   return modes;
+}
+
+TestLogs::EarlierFiles TestSteps::LogsOfBefore(const StepRecord& before) const {
+  TestLogs::EarlierFiles logs;
+  if (test_.setup().logs.empty()) return logs;
+  for (const auto& [path, contents] : FilesOf(before)) {
+    if (const auto name = folder_.NameOf(path))
+      logs[*name] = {{blobs_.task(), contents}, written_since_before_.contains(path)};
+  }
+  for (const auto& [copy, original] : copies_) {
+    if (logs.contains(original)) logs[copy] = logs.at(original);
+  }
+  return logs;
 }
 
 Result<> TestSteps::DropUnlistedOutputs() {

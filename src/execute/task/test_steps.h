@@ -47,6 +47,7 @@ class TestSteps {
   Result<> CopyLinkedFiles(const PassedFiles& passed);
   // See LinkedFolders.
   Result<> CopyFilesOfLinkedFolders(const StepRecord& after);
+  TestLogs::EarlierFiles LogsOfBefore(const StepRecord& before) const;
   Result<> DropUnlistedOutputs();
   OutputModes ModesOfOutputs() const;
   bool keeps_trees() const { return context_.program->descriptor().rules_version >= kRulesOfWholeTrees; }
@@ -62,9 +63,10 @@ class TestSteps {
   const WorkingFolder folder_;
   Usage usage_;
   // These two are for Conclude.
-  std::string names_;                // The abi::PassedNames of the parts that have run.
-  std::vector<std::string> copies_;  // What CopyFilesOfLinkedFolders has made.
-  LineCounts lines_;                 // Of the text of the parts that have run.
+  std::string names_;                           // The abi::PassedNames of the parts that have run.
+  std::map<std::string, std::string> copies_;   // What CopyFilesOfLinkedFolders has made, and of which output.
+  std::set<std::string> written_since_before_;  // By their paths.
+  LineCounts lines_;                            // Of the text of the parts that have run.
 };
 
 }  // namespace tine

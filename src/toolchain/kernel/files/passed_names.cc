@@ -107,7 +107,8 @@ void SendTimes(const Times& files) {
   Nanoseconds last = 0;
   for (const auto& [time, path] : files) {
     const std::string_view order = std::exchange(last, time) == time ? abi::PassedName::kSame : abi::PassedName::kNext;
-    Send(kDated, path, ImageTimeOfDate(time) <= NewestTimeInImages() ? Text(ImageTimeOfDate(time)) : std::string(order));
+    Send(kDated, path,
+         ImageTimeOfDate(time) <= NewestTimeInImages() ? Text(ImageTimeOfDate(time)) : std::string(order));
   }
 }
 

@@ -3,10 +3,12 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/futex.h"
 #include "toolchain/kernel/process/loader.h"
 #include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/simulators.h"
 #include "toolchain/kernel/process/turns.h"
 
 namespace tine::kernel {
@@ -77,7 +79,8 @@ void LeaveOldProgram(Process& process, Thread& thread) {
   process.has_run_program = true;
   process.has_asked_time_of_file = false;
   process.holds_parent = false;
-  // Within the call, since a timeout is replayed by its count of calls, and a mapping decides whether a file is delivered.
+  // Within the call, since a timeout is replayed by its count of calls, and a mapping decides whether a file is
+  // delivered.
   if (process.space.use_count() == 1) return process.space->DropWriters();
   process.space = std::make_shared<AddressSpace>();
   ForkHostProcess(*process.space);
@@ -124,6 +127,8 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   LeaveOldProgram(process, ThisThread());
   process.program = next->program.file;
   process.program_path = std::move(other_name);
+  NoteDriver();
+  NoteProgram(*process.program, next->arguments);
   process.interpreter = next->interpreter ? next->interpreter->file : nullptr;
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);
   process.next_program = std::move(next);
