@@ -56,6 +56,12 @@ def test_the_clock_and_entropy_follow_the_tests_seed_and_nothing_else(texts_of, 
     assert len({int(lines[0]) // SECOND for lines in nights[0]}) == 3
 
 
+def test_different_seeds_start_in_different_seconds(texts_of):
+    """W3500."""
+    texts = texts_of({"t": {"command": "date +%s # {seed}", "seeds": 300}})
+    assert len(set(texts.values())) == 300
+
+
 def test_files_keep_their_order_before_the_clock_and_true_times_stay(texts_of, folder):
     rng = random.Random(1)
     for number, when in enumerate(rng.choices([rng.randrange(4 * 10**18) for _ in range(25)], k=40)):
@@ -139,6 +145,11 @@ def test_a_soak_of_short_programs_loses_no_second_to_their_files(now, texts_of):
     assert int(texts_of({"t": {"command": ["bash", "-c", soak]}})["t"]) > 40
 
 
+def test_a_script_that_checks_its_own_time_at_the_end_finds_no_second_for_each_file(texts_of):
+    script = "for i in $(seq 100); do seq 3 >f; [ -s f ]; cat f >g; done; echo $SECONDS"
+    assert int(texts_of({"t": {"command": ["bash", "-c", script]}})["t"]) < 12
+
+
 @pytest.mark.parametrize("write", ["open('config.py', 'w').write(text)", "os.remove('config.py'); open('config.py', 'w').write(text)",
                                    "open('new', 'w').write(text); os.rename('new', 'config.py')"])
 def test_a_module_that_one_process_writes_again_is_loaded_again(write, texts_of, folder):
@@ -146,6 +157,50 @@ def test_a_module_that_one_process_writes_again_is_loaded_again(write, texts_of,
     (folder / "driver.py").write_text(f"import config, importlib, os\nfor width in range(4):\n  text = f'WIDTH = {{width}}'; {write}\n"
                                       "  print(importlib.reload(config).WIDTH)\n")
     assert texts_of({"t": "python3 driver.py"})["t"].split() == list("0123")
+
+
+@pytest.mark.xfail(strict=True, reason="W3590: the work before a reading of the clock decides its second")
+def test_a_test_that_seeds_itself_from_the_clock_keeps_its_stimulus_when_its_build_takes_longer(texts_of, laps):
+    texts = texts_of({name: {"command": f"{laps} time {turns} >/dev/null; date +%s # {{seed}}", "seeds": [7]}
+                      for name, turns in (("brief", 1000), ("long", 130_000_000))})
+    assert len(texts) == 2 and len(set(texts.values())) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="W3591: between surveys, a lap that makes a call is taken to be as long as the survey's")
+@pytest.mark.parametrize("turns", [[10**5] * 1300 + [2 * 10**8], [2 * 10**8, 4 * 10**7]])
+def test_a_lap_that_is_unlike_those_before_it_is_timed_within_a_factor_of_two(turns, texts_of, laps):
+    last = numbers(texts_of({"t": {"command": [laps, "monotonic", *(f"{count}w" for count in turns)]}})["t"])[-1]
+    assert 0.5 < last / (TICK * turns[-1]) < 2
+
+
+def test_a_timer_goes_by_a_threads_processor_time_and_may_outlive_it(texts_of, folder):
+    (folder / "timer.c").write_text("""#include <pthread.h>
+        #include <signal.h>
+        #include <stdio.h>
+        #include <time.h>
+        #include <unistd.h>
+        volatile int alarms;
+        void on_alarm(int signal) { ++alarms; }
+        void* work(void* unused) {
+          timer_t timer;
+          struct itimerspec setting = {.it_value = {0, 20000000}};
+          if (timer_create(CLOCK_THREAD_CPUTIME_ID, 0, &timer) != 0 || timer_settime(timer, 0, &setting, 0) != 0) return 0;
+          usleep(50000);
+          printf("%d after a sleep\\n", alarms);
+          while (alarms == 0) {}
+          timer_settime(timer, 0, &setting, 0);
+          return 0;
+        }
+        int main(void) {
+          pthread_t thread;
+          signal(SIGALRM, on_alarm);
+          pthread_create(&thread, 0, work, 0);
+          pthread_join(thread, 0);
+          for (volatile int turn = 0; turn < 20000000; ++turn) {}
+          printf("%d in all\\n", alarms);
+        }""")
+    subprocess.run(["gcc", "-pthread", "timer.c", "-o", "timer"], cwd=folder, check=True)
+    assert texts_of({"t": "./timer"})["t"] == subprocess.check_output([folder / "timer"], text=True) == "0 after a sleep\n1 in all\n"
 
 
 def test_a_timeout_just_after_exec_delivers_the_same_files_in_its_replay(tine, folder):

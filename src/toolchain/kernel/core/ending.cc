@@ -10,6 +10,7 @@
 #include "toolchain/kernel/process/process.h"
 #include "toolchain/kernel/process/signals.h"
 #include "toolchain/kernel/process/simulators.h"
+#include "toolchain/kernel/process/start_of_clock.h"
 
 namespace tine::kernel {
 namespace {
@@ -23,6 +24,7 @@ constexpr std::uint64_t kTicksToFindHang = 16 << 20;
   const bool has_timed_out = ending == Ending::kTimedOut;
   ReportMissingFiles();
   ReportSimulators(/*is_cut_short=*/ending != Ending::kExited || status != 0);
+  if (!has_timed_out) PassClockOn();
   SendOutputs(/*without_mapped=*/has_timed_out);
   const abi::command::End end = {ending,       status,
                                  tally.calls,  has_timed_out ? tally.ticks_at_last_call : tally.ticks,
