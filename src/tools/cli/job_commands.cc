@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/quoted.h"
 #include "data/store/mirrors.h"
 #include "net/deadline.h"
 #include "runs/run/run_id.h"
@@ -86,6 +87,14 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
   return cluster->Keep(std::move(manifest));
 }
 
+void WarnIfPrivate(const Job& job, const std::string& cluster) {
+  if (cluster.empty() || !job.private_file()) return;
+  Console().Say(
+      fmt::format("tine: warning: only you may read {}, so your groups cannot read this run; to share runs, "
+                  "move that file away or let your group read it",
+                  Quoted(job.private_file()->native())));
+}
+
 Result<RunId> SubmitRefusal(const JobFlags& flags, const Error& error, RunService& service) {
   Job refusal = TRY(Job::Prepare(RefusalOf(flags, error), service));
   TRY(refusal.Store(service, /*attended=*/false));
@@ -97,6 +106,7 @@ Result<Job> Prepare(const Flags& flags, RunService& service) {
   Result<Job> job = Job::Prepare(flags.job, service);
   if (job) {
     WarnIfToolsCannotStart(flags.job.program, flags.cluster);
+    WarnIfPrivate(*job, flags.cluster);
     for (const std::string& warning : job->warnings()) Console().Say("tine: warning: " + OneLine(warning));
   } else if (!flags.job.night.empty() && job.error().kind != ErrorKind::kUnavailable) {
     if (const Result<RunId> run = SubmitRefusal(flags.job, job.error(), service)) {
