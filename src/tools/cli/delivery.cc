@@ -48,9 +48,8 @@ Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const 
   }
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, blobs))};
   destinations.baseline.Apply(run.run, is_alone);
-  run.is_late_gate = destinations.fail_on == "new" && !manifest.spec.is_gate;
   // A result must not depend on other runs being at hand.
-  std::ignore = MarkNewFailures(service, {&run, 1}, listed);
+  std::ignore = MarkNewFailures(service, {&run, 1}, listed, destinations.fail_on == "new");
   return run;
 }
 
@@ -195,7 +194,7 @@ struct NightDelivery {
       std::ranges::transform(run.tests, std::back_inserter(suite.novelties), &TestCase::novelty);
       junit.Measure({manifest, suite.name, run.tests, ClusterFlag(cluster)});
     }
-    if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, *blobs));
+    if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, run.tests, *blobs));
     results.push_back(ResultJson(manifest));
     ok_count += record.status == RunStatus::kOk;
     code = std::max(code, ExitCodeFor(manifest, run, destinations, console));
@@ -213,12 +212,15 @@ struct NightDelivery {
     return {};
   }
 
-  Result<> WriteOutputsOf(const Manifest& manifest, BlobSource& blobs) {
-    const std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
+  Result<> WriteOutputsOf(const Manifest& manifest, const TestCases& tests, BlobSource& blobs) {
+    std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
     if (outputs.empty()) return {};
     file_count += outputs.size();
-    return WriteOutputs(destinations.out_folder / ToString(manifest.id), outputs, blobs, console,
-                        [&] { return service.OpenBlobsForAnotherThread(manifest); });
+    const Destinations own = {.out_folder = destinations.out_folder / ToString(manifest.id), .only = destinations.only};
+    if (const Result<> made = MakeUserFolder(own.out_folder); !made) {
+      return Fail(ErrorKind::kUnavailable, "{}", made.error().message);
+    }
+    return FillOutFolder(service, manifest, tests, std::move(outputs), own, blobs, console);
   }
 };
 
