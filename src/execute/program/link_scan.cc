@@ -20,7 +20,11 @@ class SegmentScan {
  public:
   SegmentScan(ByteView code, const CodeClues& clues, CodeMap map, const References& references,
               std::span<const abi::Range> trusted)
-      : code_(code), base_(clues.base), map_(std::move(map)), own_shifts_(references.with_own_shifts), bytes_(code.size()) {
+      : code_(code),
+        base_(clues.base),
+        map_(std::move(map)),
+        own_shifts_(references.with_own_shifts),
+        bytes_(code.size()) {
     for (const abi::Range& range : trusted) SetOrigin(range, Origin::kTrusted);
     for (const abi::Range& range : references.only_code) SetOrigin(range, Origin::kCompiled);
     for (const abi::Address symbol : references.symbols) EnterIfForeign(symbol - base_);

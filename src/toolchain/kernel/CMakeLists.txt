@@ -6,9 +6,10 @@ add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                cpu/registers.cc
                cpu/switch.cc cpu/translator.cc cpu/x87.cc
                debug/requests.cc debug/stops.cc debug/unseen_files.cc debug/watches.cc
-               memory/address_space.cc memory/memory_calls.cc memory/opened_code.cc memory/user.cc
+               memory/address_space.cc memory/file_mappings.cc memory/memory_calls.cc memory/opened_code.cc memory/user.cc
                process/chance.cc process/cocotb_results.cc process/leftovers.cc process/simulators.cc
                process/clocks.cc process/dispatch.cc process/exec.cc process/futex.cc process/identity_calls.cc
+               process/core_dump.cc process/process_descriptor.cc
                process/life_calls.cc process/loader.cc process/machine.cc process/main_loop.cc process/process.cc
                process/scheduler.cc process/signal_calls.cc process/signal_frames.cc process/signals.cc
                process/pauses.cc process/start_of_clock.cc process/stopwatch.cc process/timer.cc process/turns.cc process/wait_calls.cc
@@ -16,8 +17,8 @@ add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                files/devices.cc files/disk_files.cc files/epoll.cc files/event_files.cc files/file.cc files/file_view.cc files/images.cc
                files/inode.cc files/line_discipline.cc files/locks.cc files/missing_files.cc files/name_calls.cc
                files/outputs.cc files/passed_names.cc files/paths.cc files/pieces.cc files/pipe.cc files/poll_calls.cc files/proc.cc files/process_files.cc
-               files/terminal.cc files/transfer_calls.cc files/holes.cc files/linked_folders.cc
-               sockets/address.cc sockets/naming.cc sockets/options.cc sockets/socket.cc sockets/socket_calls.cc)
+               files/splice_calls.cc files/terminal.cc files/transfer_calls.cc files/holes.cc files/linked_folders.cc
+               sockets/address.cc sockets/naming.cc sockets/network.cc sockets/options.cc sockets/socket.cc sockets/socket_calls.cc)
 target_include_directories(tine_kernel PRIVATE ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_BINARY_DIR}/../guest)
 # A variable that was left unset must not show the command what was on the kernel's stack.
 target_compile_options(tine_kernel PRIVATE -O2 -g0 -march=x86-64-v3 -fPIE -fvisibility=hidden -fno-exceptions -fno-rtti

@@ -69,7 +69,7 @@ void OnSignal(int signal, siginfo_t* info, ucontext_t* context) {
   registers.flags = (general[REG_EFL] & Registers::kUserFlags) | Registers::kFixedFlags;
   std::memcpy(static_cast<void*>(&registers.vectors), context->uc_mcontext.fpregs, sizeof registers.vectors);
   registers.vectors.components &= VectorState::kAll;
-  last_fault = {signal, info->si_code, reinterpret_cast<Address>(info->si_addr)};
+  last_fault = {signal, info->si_code, reinterpret_cast<Address>(info->si_addr), (general[REG_ERR] & 2) != 0};
   ReturnToKernel();  // No signal is blocked in a handler, so it need not return.
 }
 

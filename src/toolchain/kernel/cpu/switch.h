@@ -25,6 +25,7 @@ struct HostFault {
   int signal = 0;  // Zero if there was none.
   int code = 0;
   Address address = 0;
+  bool is_write = false;
 };
 
 // Once, in the first process.

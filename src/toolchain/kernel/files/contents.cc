@@ -129,8 +129,7 @@ void Contents::Allocate(std::uint64_t offset, std::uint64_t count) {
 }
 
 Contents::Place Contents::PlaceForMapping(std::uint64_t offset, std::uint64_t size) {
-  // What follows in an image is there or not, as other tests have asked for it.
-  const std::uint64_t end = image_ == kOwn ? kMostFileBytes : PageEnd(size_);
+  const std::uint64_t end = PageEnd(size_);
   if (offset >= end) return {kSharedFile, kSharedFileBytes, 0};
   size = std::min(size, end - offset);
   KeepInMemory();

@@ -1,6 +1,7 @@
 // Opening, closing and controlling descriptors.
 
 #include <linux/close_range.h>
+#include <linux/openat2.h>
 #include <sys/ioctl.h>
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/files/disk_files.h"
@@ -76,6 +77,21 @@ CallResult Openat(int folder, Address path_at, int flags, std::uint32_t mode) {
   const Result<FilePointer> file = Open(folder, path, flags, mode);
   if (file || file.error() == ENOENT) NoteLookUp(folder, path, file.has_value());
   return Install(TRY(file), flags);
+}
+
+CallResult Openat2(int folder, Address path, User<open_how> given, std::uint64_t size) {
+  if (size < sizeof(open_how) || size > kPageBytes) return Error(size > kPageBytes ? E2BIG : EINVAL);
+  const open_how how = TRY(given.Load());
+  const auto flags = static_cast<int>(how.flags);
+  const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+  if (how.flags > INT32_MAX || how.mode > (creates ? 07777 : 0) || how.resolve >= 2 * RESOLVE_CACHED)
+    return Error(EINVAL);
+  if ((how.resolve & (RESOLVE_IN_ROOT | RESOLVE_NO_XDEV)) != 0)
+    FailAsUnsupported("called openat2 with RESOLVE_IN_ROOT or RESOLVE_NO_XDEV");
+  const bool keeps_link = (flags & O_NOFOLLOW) != 0 || (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
+  TRY(CheckBounds(folder, TRY(ReadString(path)), keeps_link ? LastLink::kFollowedBeforeSlash : LastLink::kFollowed,
+                  how.resolve));
+  return Openat(folder, path, flags, how.mode);
 }
 
 CallResult Creat(Address path, std::uint32_t mode) {
@@ -179,6 +195,7 @@ CallResult Ioctl(int descriptor, std::uint32_t request, Address argument) {
 void AddDescriptorCalls(CallTable& table) {
   table.Add<Openat>(SYS_openat);
   table.AddInWorkingFolder<Openat, 3>(SYS_open);
+  table.Add<Openat2>(SYS_openat2);
   table.Add<Creat>(SYS_creat);
   table.Add<MemfdCreate>(SYS_memfd_create);
   table.Add<Pipe>(SYS_pipe);

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <sys/ioctl.h>
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/memory/file_mappings.h"
 #include "toolchain/kernel/process/signals.h"
 
 namespace tine::kernel {
@@ -40,6 +41,7 @@ CallResult RegularFile::Write(Buffers& from, Offset offset) {
   const std::uint64_t start = (flags & O_APPEND) != 0 ? size() : offset.value_or(position_);
   if (start >= SizeLimit()) return FailAsPastLimit();
   const std::uint64_t count = TRY(from.Limit(SizeLimit() - start));
+  const ChangeOfMappedFile change(*inode());
   for (std::uint64_t done = 0; done < count;) {
     const std::span<char> piece = from.NextPiece(count - done);
     TRY(inode()->contents.Write(start + done, {piece.data(), piece.size()}));
@@ -63,6 +65,8 @@ CallResult RegularFile::Seek(long offset, int whence) {
 }
 
 CallResult RegularFile::Control(std::uint32_t request, Address argument) {
+  constexpr std::uint32_t kClone = 0x4004'9409, kCloneRange = 0x4020'940d, kMapExtents = 0xc020'660b;
+  if (request == kClone || request == kCloneRange || request == kMapExtents) return Error(EOPNOTSUPP);  // As by tmpfs.
   if (request != FIONREAD) return Error(ENOTTY);
   return User<int>{argument}.Store(static_cast<int>(size() - position_));
 }
@@ -70,6 +74,7 @@ CallResult RegularFile::Control(std::uint32_t request, Address argument) {
 Result<> Truncate(Inode& inode, long size) {
   if (size < 0 || inode.behaviour) return Error(EINVAL);
   if (static_cast<std::uint64_t>(size) > std::max(SizeLimit(), inode.contents.size())) return FailAsPastLimit();
+  const ChangeOfMappedFile change(inode);
   TRY(inode.contents.Resize(size));
   inode.NoteModified();
   return {};
@@ -81,7 +86,7 @@ CallResult FolderFile::Seek(long offset, int whence) {
   return position_ = offset;
 }
 
-CallResult FolderFile::List(Buffers& to) {
+CallResult FolderFile::List(Buffers& to, bool is_old_form) {
   Inode& folder = *inode();
   if (folder.links == 0) return Error(ENOENT);
   if (position_ == 0 || names_.empty()) {
@@ -102,7 +107,10 @@ CallResult FolderFile::List(Buffers& to) {
     name.copy(entry.d_name, sizeof entry.d_name - 1);
     if (entry.d_reclen > to.size())
       return count > 0 ? CallResult(count) : Error(entry.d_reclen > to.wanted() ? EINVAL : EFAULT);
-    to.Put(BytesOf(entry).substr(0, entry.d_reclen));
+    std::string record(BytesOf(entry).substr(0, entry.d_reclen));
+    const auto type = record.begin() + offsetof(dirent64, d_type);
+    if (is_old_form) std::rotate(type, type + 1, record.end());
+    to.Put(record);
     count += entry.d_reclen;
   }
   return count;

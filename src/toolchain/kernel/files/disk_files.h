@@ -41,7 +41,8 @@ class FolderFile : public File {
   bool can_wait() const override { return false; }
 
   // getdents64. It lists the names that there were when it was at the start, but for those since removed.
-  CallResult List(Buffers& to);
+  // The old form is that of getdents, which has each entry's type last.
+  CallResult List(Buffers& to, bool is_old_form);
 
  private:
   std::vector<std::string> names_;

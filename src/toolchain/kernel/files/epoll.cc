@@ -59,7 +59,9 @@ class Epoll : public File {
   struct Watch {
     std::uint32_t Ready() const {
       const FilePointer watched = file.lock();
-      return !watched || reported_wakeups == watched->Wakeups(event.events) ? 0 : watched->Events() & event.events;
+      return !watched || reported_wakeups == watched->Wakeups(event.events)
+                 ? 0
+                 : watched->EventsByAllNames() & event.events;
     }
 
     int descriptor = 0;
@@ -92,16 +94,29 @@ CallResult EpollCtl(int epoll_descriptor, int operation, int descriptor, User<ep
   return static_cast<Epoll&>(*epoll).Change(operation, descriptor, file, event);
 }
 
-CallResult EpollPwait(int descriptor, User<epoll_event> to, int most, int milliseconds, Address mask,
-                      std::uint64_t mask_size) {
+CallResult AwaitEvents(int descriptor, User<epoll_event> to, int most, std::optional<Nanoseconds> timeout, Address mask,
+                       std::uint64_t mask_size) {
   if (most <= 0) return Error(EINVAL);
   const FilePointer epoll = TRY(FileOfCall(descriptor));
   if (epoll->kind() != File::Kind::kEpoll) return Error(EINVAL);
   TRY(SetMaskForCall(mask, mask_size));
-  if (milliseconds >= 0) SetDeadline(milliseconds * (kSecond / 1000));
+  if (timeout) SetDeadline(*timeout);
   const long count = TRY(static_cast<Epoll&>(*epoll).Collect(to, most));
   if (count > 0 || IsPastDeadline()) return count;
   return WaitUntil([epoll] { return epoll->Events() != 0; }, OnSignal::kFails);
+}
+
+CallResult EpollPwait(int descriptor, User<epoll_event> to, int most, int milliseconds, Address mask,
+                      std::uint64_t mask_size) {
+  const auto timeout = milliseconds >= 0 ? std::optional<Nanoseconds>(milliseconds * (kSecond / 1000)) : std::nullopt;
+  return AwaitEvents(descriptor, to, most, timeout, mask, mask_size);
+}
+
+CallResult EpollPwait2(int descriptor, User<epoll_event> to, int most, User<timespec> given, Address mask,
+                       std::uint64_t mask_size) {
+  std::optional<Nanoseconds> timeout;
+  if (given) timeout = TRY(ToNanoseconds(TRY(given.Load())));
+  return AwaitEvents(descriptor, to, most, timeout, mask, mask_size);
 }
 
 CallResult EpollWait(int descriptor, User<epoll_event> to, int most, int milliseconds) {
@@ -116,6 +131,7 @@ void AddEpollCalls(CallTable& table) {
   table.Add<EpollCtl>(SYS_epoll_ctl);
   table.Add<EpollWait>(SYS_epoll_wait);
   table.Add<EpollPwait>(SYS_epoll_pwait);
+  table.Add<EpollPwait2>(SYS_epoll_pwait2);
 }
 
 }  // namespace tine::kernel

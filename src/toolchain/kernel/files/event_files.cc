@@ -85,7 +85,7 @@ class TimerFile : public Counter {
   Timer timer_{[this](std::uint64_t count) { Add(count); }};
 };
 
-// It is ready for the signals of the thread that made it or last read it.
+// It is ready for the signals of the thread that asks.
 class SignalFile : public File {
  public:
   explicit SignalFile(int flags) : File("anon_inode:[signalfd]", O_RDWR | (flags & O_NONBLOCK)) {}
@@ -94,7 +94,6 @@ class SignalFile : public File {
   CallResult Read(Buffers& to, Offset /*offset*/) override {
     if (to.wanted() < sizeof(signalfd_siginfo)) return Error(EINVAL);
     if (to.size() < sizeof(signalfd_siginfo)) return Error(EFAULT);
-    reader_ = ThisThread().id;
     long count = 0;
     for (std::optional<siginfo_t> info;
          to.size() >= sizeof(signalfd_siginfo) && (info = TakeSignal(ThisThread(), wanted));) {
@@ -108,16 +107,10 @@ class SignalFile : public File {
     }
     return count > 0 ? CallResult(count) : Error(EAGAIN);
   }
-  std::uint32_t Events() const override {
-    const Result<Thread*> reader = FindThread(reader_);
-    return reader && (PendingFor(**reader) & wanted) != 0 ? POLLIN : 0;
-  }
+  std::uint32_t Events() const override { return (PendingFor(ThisThread()) & wanted) != 0 ? POLLIN : 0; }
   std::uint64_t Wakeups(std::uint32_t /*events*/) const override { return PendingSignals::ever_added; }
 
   SignalSet wanted = 0;
-
- private:
-  int reader_ = ThisThread().id;
 };
 
 CallResult Eventfd2(std::uint32_t count, int flags) {

@@ -10,7 +10,7 @@ namespace tine::kernel {
 // What `open` and its kin make. It is closed when the last pointer to it goes.
 class File {
  public:
-  enum class Kind { kOther, kRegular, kFolder, kPipe, kSocket, kEpoll, kTimer, kSignals };
+  enum class Kind { kOther, kRegular, kFolder, kPipe, kSocket, kEpoll, kTimer, kSignals, kProcess };
   // Where to read or write, for pread and pwrite.
   using Offset = std::optional<std::uint64_t>;
 
@@ -34,6 +34,10 @@ class File {
 
   // As poll has them. Any process may ask.
   virtual std::uint32_t Events() const { return POLLIN | POLLOUT; }
+  std::uint32_t EventsByAllNames() const {
+    const std::uint32_t events = Events();
+    return events | ((events & POLLIN) != 0 ? POLLRDNORM : 0) | ((events & POLLOUT) != 0 ? POLLWRNORM : 0);
+  }
   virtual bool can_wait() const { return true; }
   // It rises whenever Linux would wake those who wait for any of those events. That is an edge, to epoll.
   virtual std::uint64_t Wakeups(std::uint32_t /*events*/) const { return 0; }
@@ -54,7 +58,8 @@ class File {
 // Counts a file's wake-ups. See File::Wakeups.
 struct WakeupCounts {
   std::uint64_t For(std::uint32_t events) const {
-    return any + ((events & POLLIN) != 0 ? input : 0) + ((events & POLLOUT) != 0 ? output : 0);
+    return any + ((events & (POLLIN | POLLRDNORM)) != 0 ? input : 0) +
+           ((events & (POLLOUT | POLLWRNORM)) != 0 ? output : 0);
   }
   std::uint64_t input = 0, output = 0, any = 0;
 };

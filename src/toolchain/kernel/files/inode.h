@@ -69,6 +69,7 @@ class Inode : public std::enable_shared_from_this<Inode> {
   Nanoseconds accessed = 0, modified = 0, changed = 0;
   CacheSigns cache_signs;
   std::weak_ptr<MappedWrites> mapped_writes;
+  std::weak_ptr<void> mappings;  // It lives while any process has the file mapped.
   // Where it was made, or last renamed to.
   InodePointer parent;
   std::string name;

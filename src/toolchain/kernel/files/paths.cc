@@ -1,5 +1,6 @@
 #include "toolchain/kernel/files/paths.h"
 
+#include <linux/openat2.h>
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/file.h"
 #include "toolchain/kernel/files/missing_files.h"
@@ -16,7 +17,14 @@ Result<InodePointer> StartOf(int folder) {
   return TRY(AnyFileOf(folder))->inode();
 }
 
-Result<Entry> Walk(const InodePointer& start, const std::string& path, LastLink last_link, int& links_left) {
+struct Bounds {
+  std::uint64_t flags = 0;
+  InodePointer top;  // With RESOLVE_BENEATH.
+};
+
+Result<Entry> Walk(const InodePointer& start, const std::string& path, LastLink last_link, int& links_left,
+                   const Bounds& bounds = {}) {
+  if (bounds.top && path.starts_with('/')) return Error(EXDEV);
   Entry entry = {start, ".", path.starts_with('/') ? RootFolder() : start};
   for (std::size_t begin = path.find_first_not_of('/'); begin != path.npos;) {
     if (!entry.inode) return Error(ENOENT);
@@ -26,17 +34,20 @@ Result<Entry> Walk(const InodePointer& start, const std::string& path, LastLink 
     if (end - begin > kMostNameBytes) return Error(ENAMETOOLONG);
     entry.folder = entry.inode;
     entry.name.assign(path, begin, end - begin);
+    if (entry.name == ".." && entry.folder == bounds.top) return Error(EXDEV);
     if (entry.name == ".." && entry.folder->parent) entry.inode = entry.folder->parent;
     if (!entry.is_dots()) entry.inode = entry.folder->Find(entry.name);
     begin = path.find_first_not_of('/', end);
     const bool follows = begin != path.npos || last_link == LastLink::kFollowed ||
                          (last_link == LastLink::kFollowedBeforeSlash && end < path.size());
     if (!entry.inode || !S_ISLNK(entry.inode->mode) || !follows) continue;
-    if (--links_left < 0) return Error(ELOOP);
+    if (--links_left < 0 || (bounds.flags & RESOLVE_NO_SYMLINKS) != 0) return Error(ELOOP);
     if (entry.inode->behaviour && entry.inode->behaviour->destination) {
+      if ((bounds.flags & RESOLVE_NO_MAGICLINKS) != 0) return Error(ELOOP);
+      if (bounds.top) return Error(EXDEV);
       entry.inode = entry.inode->behaviour->destination();
     } else {
-      entry = TRY(Walk(entry.folder, entry.inode->Target(), LastLink::kFollowed, links_left));
+      entry = TRY(Walk(entry.folder, entry.inode->Target(), LastLink::kFollowed, links_left, bounds));
     }
   }
   entry.ends_in_slash |= path.ends_with('/');
@@ -58,6 +69,14 @@ Result<Entry> Resolve(int folder, const std::string& path, LastLink last_link) {
   if (path.empty()) return Error(ENOENT);
   int links_left = kMostLinks;
   return Walk(path.starts_with('/') ? RootFolder() : TRY(StartOf(folder)), path, last_link, links_left);
+}
+
+Result<> CheckBounds(int folder, const std::string& path, LastLink last_link, std::uint64_t bounds) {
+  int links_left = kMostLinks;
+  const InodePointer start = path.starts_with('/') ? RootFolder() : TRY(StartOf(folder));
+  const Result<Entry> entry =
+      Walk(start, path, last_link, links_left, {bounds, (bounds & RESOLVE_BENEATH) != 0 ? start : nullptr});
+  return entry || (entry.error() != EXDEV && entry.error() != ELOOP) ? Result<>() : Error(entry.error());
 }
 
 Result<InodePointer> FindInode(int folder, const std::string& path, int flags) {

@@ -19,6 +19,8 @@ enum class LastLink { kFollowed, kFollowedBeforeSlash, kKept };
 
 // `folder` is a descriptor, or AT_FDCWD.
 Result<Entry> Resolve(int folder, const std::string& path, LastLink last_link);
+// Whether openat2 may follow that path under its RESOLVE_ flags. What is missing is left for the open to find.
+Result<> CheckBounds(int folder, const std::string& path, LastLink last_link, std::uint64_t bounds);
 // It must exist. `flags` may have AT_SYMLINK_NOFOLLOW and AT_EMPTY_PATH. What is missing is noted for the warnings.
 Result<InodePointer> FindInode(int folder, const std::string& path, int flags);
 void NoteLookUp(int folder, const std::string& path, bool was_found);

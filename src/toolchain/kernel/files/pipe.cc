@@ -123,6 +123,19 @@ CallResult Pipe2(Address numbers, int flags) {
   return InstallPair(reader, std::make_shared<PipeEnd>(inode, O_WRONLY | (flags & O_NONBLOCK)), flags, numbers);
 }
 
+std::string PeekAtPipe(const File& file, std::uint64_t most) {
+  std::string bytes;
+  if (file.kind() != File::Kind::kPipe) return bytes;
+  for (const Pipe::Page& page : static_cast<const PipeEnd&>(file).pipe().pages)
+    bytes += std::string_view(page.bytes).substr(page.taken, most - bytes.size());
+  return bytes;
+}
+
+std::uint64_t RoomInPipe(const File& file) {
+  const Pipe& pipe = static_cast<const PipeEnd&>(file).pipe();
+  return pipe.is_full() ? 0 : (pipe.most_pages - pipe.pages.size()) * kPageBytes;
+}
+
 CallResult ControlPipeSize(File& file, int request, std::uint64_t size) {
   if (file.kind() != File::Kind::kPipe) return Error(EBADF);
   Pipe& pipe = static_cast<PipeEnd&>(file).pipe();

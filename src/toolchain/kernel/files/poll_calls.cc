@@ -11,16 +11,11 @@ using Watches = std::vector<std::pair<FilePointer, std::uint32_t>>;
 
 constexpr std::uint32_t kAlways = POLLERR | POLLHUP;
 
-std::uint32_t EventsOf(const File& file) {
-  const std::uint32_t events = file.Events();
-  return events | ((events & POLLIN) != 0 ? POLLRDNORM : 0) | ((events & POLLOUT) != 0 ? POLLWRNORM : 0);
-}
-
 CallResult WaitForAny(Watches watches) {
   return WaitUntil(
       [watches = std::move(watches)] {
-        return std::ranges::any_of(watches,
-                                   [](const auto& watch) { return (EventsOf(*watch.first) & watch.second) != 0; });
+        return std::ranges::any_of(
+            watches, [](const auto& watch) { return (watch.first->EventsByAllNames() & watch.second) != 0; });
       },
       OnSignal::kFails);
 }
@@ -42,7 +37,7 @@ CallResult PollUntilDeadline(User<pollfd> list, std::uint32_t count) {
     pollfd entry = TRY((list + i).Load());
     const Result<FilePointer> file = FileOf(entry.fd);
     if (file) watches.emplace_back(*file, static_cast<std::uint16_t>(entry.events) | kAlways);
-    entry.revents = entry.fd < 0 ? 0 : !file ? POLLNVAL : EventsOf(**file) & watches.back().second;
+    entry.revents = entry.fd < 0 ? 0 : !file ? POLLNVAL : (*file)->EventsByAllNames() & watches.back().second;
     TRY((list + i).Store(entry));
     if (entry.revents != 0) ++ready;
   }

@@ -9,6 +9,7 @@
 #include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/machine.h"
 #include "toolchain/kernel/process/stopwatch.h"
+#include "toolchain/kernel/sockets/network.h"
 
 namespace tine::kernel {
 namespace {
@@ -83,6 +84,7 @@ void AddProc() {
   AddText(proc, "loadavg", "0.00 0.00 0.00 1/1 100\n");
   AddText(proc, "version", Text("Linux version ", kLinuxRelease, " #1 SMP\n"));
   AddText(proc, "filesystems", "nodev\ttmpfs\nnodev\tproc\nnodev\tdevpts\n");
+  AddNetworkFiles(proc);
   AddLink(proc, "mounts", "self/mounts");
   Inode& kernel = *AddFolder(*AddFolder(proc, "sys"), "kernel");
   AddText(kernel, "hostname", Text(kHostName, "\n"));

@@ -1,6 +1,7 @@
 #include "toolchain/kernel/files/terminal.h"
 
 #include <asm/ioctls.h>
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/devices.h"
 #include "toolchain/kernel/files/file.h"
@@ -32,6 +33,7 @@ class Terminal : public std::enable_shared_from_this<Terminal> {
   InodePointer inode;  // Under /dev/pts.
   LineDiscipline line;
   WindowSize window{};
+  std::array<speed_t, 2> speeds = {38400, 38400};
   bool is_locked = true;
   bool has_master = true;
   int slaves = 0;
@@ -49,6 +51,12 @@ std::map<int, std::shared_ptr<Terminal>>& OpenTerminals() {
   return terminals;
 }
 
+struct WithSpeeds {  // termios2.
+  termios settings;
+  std::array<speed_t, 2> speeds;
+};
+static_assert(sizeof(WithSpeeds) == sizeof(termios2));
+
 class TerminalEnd : public File {
  public:
   TerminalEnd(InodePointer inode, int flags, std::shared_ptr<Terminal> terminal)
@@ -61,6 +69,13 @@ class TerminalEnd : public File {
     switch (request) {
       case TCGETS:
         return User<termios>{argument}.Store(terminal.line.settings());
+      case TCGETS2:
+        return User<WithSpeeds>{argument}.Store({terminal.line.settings(), terminal.speeds});
+      case TCSETS2:
+      case TCSETSW2:
+      case TCSETSF2:
+        terminal.speeds = TRY(User<WithSpeeds>{argument}.Load()).speeds;
+        return TerminalEnd::Control(request == TCSETSF2 ? TCSETSF : TCSETS, argument);
       case TCSETSF:
         terminal.line.DropInput();
         [[fallthrough]];
@@ -86,8 +101,11 @@ class TerminalEnd : public File {
         return ControlJobs(request, number);
       case TCSBRK:
       case TCSBRKP:
-      case TCXONC:
         return 0;  // Nothing is ever on its way.
+      case TCXONC:
+        if (argument > TCION) return Error(EINVAL);
+        if (argument != TCOON) FailAsUnsupported("stopped the flow of a terminal with tcflow");
+        return 0;
       case TIOCOUTQ:
       case TIOCGETD:
         return number.Store(0);

@@ -1,6 +1,7 @@
 // Reading, writing and resizing through a descriptor.
 
 #include "toolchain/kernel/files/disk_files.h"
+#include "toolchain/kernel/memory/file_mappings.h"
 #include "toolchain/kernel/process/calls.h"
 
 namespace tine::kernel {
@@ -45,33 +46,17 @@ CallResult TransferWithFlags(int descriptor, User<iovec> vector, std::uint64_t c
                       : TransferVector<kWrites, true>(descriptor, vector, count, offset);
 }
 
-CallResult Sendfile(int to_descriptor, int from_descriptor, User<long> offset_at, std::uint64_t most) {
-  const FilePointer from = TRY(FileOf(from_descriptor));
-  if (!from->is_readable()) return Error(EBADF);
-  const FilePointer to = TRY(FileToUse(to_descriptor, true, {}));
-  if (from->kind() != File::Kind::kRegular || (to->flags & O_APPEND) != 0) return Error(EINVAL);
-  const long offset = offset_at ? TRY(offset_at.Load()) : TRY(from->Seek(0, SEEK_CUR));
-  if (offset < 0) return Error(EINVAL);
-  std::string bytes(std::min(most, kMiB), '\0');
-  Buffers room(bytes);
-  bytes.resize(TRY(from->Read(room, offset)));
-  Buffers source(bytes);
-  const CallResult count = to->Write(source, {});
-  if (!count) return count.error() == EAGAIN ? WaitForFile(to, POLLOUT) : count;
-  TRY(offset_at ? offset_at.Store(offset + *count) : from->Seek(*count, SEEK_CUR));
-  return count;
-}
-
 CallResult Lseek(int descriptor, long offset, unsigned whence) {
   const FilePointer file = TRY(FileOf(descriptor));
   return whence > SEEK_HOLE ? Error(EINVAL) : file->Seek(offset, whence);
 }
 
-CallResult Getdents64(int descriptor, Address address, std::uint32_t size) {
+template <bool kIsOldForm>
+CallResult Getdents(int descriptor, Address address, std::uint32_t size) {
   const FilePointer file = TRY(FileOf(descriptor));
   if (file->kind() != File::Kind::kFolder) return Error(ENOTDIR);
   Buffers to = TRY(Buffers::Of(address, size, PROT_WRITE));
-  return static_cast<FolderFile&>(*file).List(to);
+  return static_cast<FolderFile&>(*file).List(to, kIsOldForm);
 }
 
 CallResult Ftruncate(int descriptor, long size) {
@@ -91,6 +76,7 @@ CallResult Fallocate(int descriptor, int mode, long offset, long size) {
   if (file->kind() != File::Kind::kRegular) return Error(S_ISFIFO(inode.mode) ? ESPIPE : ENODEV);
   if (size > INT64_MAX - offset) return Error(EFBIG);
   if ((mode & FALLOC_FL_PUNCH_HOLE) != 0) {
+    const ChangeOfMappedFile change(inode);
     inode.contents.Zero(offset, size);
     inode.NoteModified();
   }
@@ -119,9 +105,9 @@ void AddTransferCalls(CallTable& table) {
   table.Add<TransferVector<true, true>>(SYS_pwritev);
   table.Add<TransferWithFlags<false>>(SYS_preadv2);
   table.Add<TransferWithFlags<true>>(SYS_pwritev2);
-  table.Add<Sendfile>(SYS_sendfile);
   table.Add<Lseek>(SYS_lseek);
-  table.Add<Getdents64>(SYS_getdents64);
+  table.Add<Getdents<true>>(SYS_getdents);
+  table.Add<Getdents<false>>(SYS_getdents64);
   table.Add<Ftruncate>(SYS_ftruncate);
   table.Add<Fallocate>(SYS_fallocate);
   for (const int number : {SYS_fsync, SYS_fdatasync, SYS_syncfs}) table.Add<Fsync>(number);

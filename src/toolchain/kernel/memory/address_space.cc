@@ -57,6 +57,7 @@ AddressSpace::AddressSpace(const AddressSpace& parent)
       break_end(parent.break_end),
       stack_bottom(parent.stack_bottom),
       hidden_flags(parent.hidden_flags),
+      forbids_dump(parent.forbids_dump),
       regions_(parent.regions_),
       opened_code_(parent.opened_code_),
       has_code_changed_(parent.has_code_changed_),
@@ -76,6 +77,8 @@ void AddressSpace::Map(Address begin, Region region) {
       region.end = begin + place.size;
       Map(region.end, std::move(rest));
     }
+    if (region.file->mappings.expired()) region.file->mappings = region.mapping = std::make_shared<char>();
+    region.mapping = region.file->mappings.lock();
     region.is_past_end = place.size == 0;
     region.host_file = place.file;
     region.host_start = place.offset - region.offset;
@@ -135,6 +138,7 @@ void AddressSpace::Clear() {
   opened_code_ = {};
   Unmap(0, kUserEnd);
   hidden_flags.clear();
+  forbids_dump = false;
   stack_bottom = kStackTop;
   has_code_changed_ = true;
 }
@@ -216,9 +220,11 @@ std::uint64_t AddressSpace::Reach(Address address, std::uint64_t size, int acces
   return size;
 }
 
-std::uint64_t AddressSpace::MappedBytes() const {
+std::uint64_t AddressSpace::MappedBytes(bool only_data) const {
   std::uint64_t bytes = 0;
-  for (const auto& [begin, region] : regions_) bytes += region.end - begin;
+  for (const auto& [begin, region] : regions_) {
+    if (!only_data || (!region.is_shared && (region.protection & PROT_WRITE) != 0)) bytes += region.end - begin;
+  }
   return bytes;
 }
 

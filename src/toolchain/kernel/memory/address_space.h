@@ -28,7 +28,7 @@ struct Region {
   int protection = PROT_NONE;
   bool is_shared = false;
   bool may_write = true;      // False for a shared mapping of a file that was opened only to be read.
-  bool is_past_end = false;   // Of an image's file. Any access raises SIGBUS.
+  bool is_past_end = false;   // Of its file. Any access raises SIGBUS.
   bool was_writable = false;  // So it may differ from its file.
   bool has_run = false;       // The code cache may have some of it.
   InodePointer file;          // Null for private zeros.
@@ -37,6 +37,7 @@ struct Region {
   // image.
   int host_file = -1;
   std::uint64_t host_start = 0;
+  std::shared_ptr<void> mapping;  // See Inode::mappings.
   std::shared_ptr<void> writer;  // See Contents::NoteSharedWriter.
 };
 
@@ -76,7 +77,8 @@ class AddressSpace {
   Result<Address> FindRoom(std::uint64_t size, Address bottom = kUserBegin, Address top = kUserEnd) const;
   // How many of those bytes, from the first, allow that access.
   std::uint64_t Reach(Address address, std::uint64_t size, int access);
-  std::uint64_t MappedBytes() const;
+  // All of them; or only those that RLIMIT_DATA counts, with the stack's.
+  std::uint64_t MappedBytes(bool only_data = false) const;
   const std::map<Address, Region>& regions() const { return regions_; }
 
   // Before the instruction at `pc` is run: opens its part of a file's code, if it has not been.
@@ -97,6 +99,7 @@ class AddressSpace {
   // The flags of each interrupted thread, by the address of its signal's frame. Some are undefined, so memory never
   // holds them.
   std::map<Address, std::uint64_t> hidden_flags;
+  bool forbids_dump = false;
   int turn = 0;          // The futex on which its process waits.
   int host_process = 0;  // See abi::command::Space.
 

@@ -1,6 +1,7 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/file.h"
+#include "toolchain/kernel/memory/file_mappings.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/simulators.h"
 
@@ -20,11 +21,44 @@ Result<Address> EndOfRange(Address begin, std::uint64_t size, int error) {
   return begin + PageEnd(size);
 }
 
-Result<> CheckGrowth(std::uint64_t size) {
+bool IsData(int protection, bool is_shared) { return (protection & PROT_WRITE) != 0 && !is_shared; }
+
+Result<> CheckDataGrowth(std::uint64_t size) {
+  const std::uint64_t limit = ThisProcess().limits[RLIMIT_DATA].rlim_cur;
+  const std::uint64_t stack = kStackTop - ThisSpace().stack_bottom;
+  if (limit != RLIM_INFINITY && limit != 0 && ThisSpace().MappedBytes(/*only_data=*/true) + size > limit + stack)
+    return Error(ENOMEM);
+  return {};
+}
+
+Result<> CheckGrowth(std::uint64_t size, bool is_data) {
   const std::uint64_t limit = ThisProcess().limits[RLIMIT_AS].rlim_cur;
   if (ThisSpace().regions().size() >= kMostRegions) return Error(ENOMEM);
-  if (limit != RLIM_INFINITY && ThisSpace().MappedBytes() + size > limit) return Error(ENOMEM);
-  return {};
+  if (limit != RLIM_INFINITY && size > 0 &&
+      ThisSpace().MappedBytes() + size > limit + (BottomOfUsedStack() - ThisSpace().stack_bottom)) {
+    return Error(ENOMEM);
+  }
+  return is_data ? CheckDataGrowth(size) : Result<>();
+}
+
+// How many bytes of that mapped range are private, and cannot be written yet.
+std::uint64_t BytesToBecomeData(Address begin, Address end) {
+  std::uint64_t bytes = 0;
+  for (Address at = begin; at < end;) {
+    const Region& region = *ThisSpace().Find(at);
+    if (!region.is_shared && (region.protection & PROT_WRITE) == 0) bytes += std::min(region.end, end) - at;
+    at = region.end;
+  }
+  return bytes;
+}
+
+// Where the mapping that has `address` ends. The part that is past its file's end is a region of its own.
+Address EndOfMapping(Address address) {
+  const Region& region = *ThisSpace().Find(address);
+  const Region* const next = ThisSpace().Find(region.end);
+  const bool goes_on = next != nullptr && next->is_past_end && next->file == region.file &&
+                       next->protection == region.protection && next->is_shared == region.is_shared;
+  return goes_on ? next->end : region.end;
 }
 
 Result<Address> ChoosePlace(Address hint, std::uint64_t size, int flags) {
@@ -54,6 +88,7 @@ Result<> SetFile(Region& region, const File* file, std::uint64_t size, std::uint
   }
   if (region.is_shared) {
     Contents& contents = region.file->contents;
+    const ChangeOfMappedFile change(*region.file);
     // Either lasts as long as some part of the mapping does.
     region.writer = region.may_write ? contents.NoteSharedWriter() : contents.NoteSharedReader();
     if (region.may_write && region.file->links > 0) region.writer = MappedWrites::Of(region.file);
@@ -70,7 +105,7 @@ CallResult Mmap(Address hint, std::uint64_t size, int protection, int flags, int
   size = PageEnd(size);
   if (offset + size < offset) return Error(EOVERFLOW);
   if ((protection & PROT_WRITE) != 0 && (flags & MAP_NORESERVE) == 0 && size > kMostReservedBytes) return Error(ENOMEM);
-  TRY(CheckGrowth(size));
+  TRY(CheckGrowth(size, IsData(protection, type != MAP_PRIVATE)));
   const Address begin = TRY(ChoosePlace(hint, size, flags));
   Region region{.end = begin + size, .protection = protection & kAllProtections, .is_shared = type != MAP_PRIVATE};
   TRY(SetFile(region, file.get(), size, offset));
@@ -99,7 +134,9 @@ CallResult Mprotect(Address begin, std::uint64_t size, int protection) {
     if (begin < ThisSpace().stack_bottom || begin >= kStackTop) return Error(EINVAL);
     begin = ThisSpace().stack_bottom;
   }
-  TRY(CheckGrowth(0));
+  TRY(CheckGrowth(0, /*is_data=*/false));
+  if (const std::uint64_t added = BytesToBecomeData(begin, end); added > 0 && (protection & PROT_WRITE) != 0)
+    TRY(CheckDataGrowth(added));
   if (size != 0) TRY(ThisSpace().Protect(begin, end, protection & kAllProtections));
   return 0;
 }
@@ -115,8 +152,9 @@ CallResult Mremap(Address from, std::uint64_t old_size, std::uint64_t size, int 
   old_size = PageEnd(old_size);
   size = PageEnd(size);
   const std::uint64_t kept = std::min(size, old_size);
-  if (space.Find(from) == nullptr || space.Find(from)->end < from + kept) return Error(EFAULT);
-  if (size > old_size) TRY(size > kMostReservedBytes ? Error(ENOMEM) : CheckGrowth(size - old_size));
+  if (space.Find(from) == nullptr || EndOfMapping(from) < from + kept) return Error(EFAULT);
+  const bool is_data = IsData(space.Find(from)->protection, space.Find(from)->is_shared);
+  if (size > old_size) TRY(size > kMostReservedBytes ? Error(ENOMEM) : CheckGrowth(size - old_size, is_data));
   if (is_fixed) {
     const Address end = TRY(EndOfRange(to, size, EINVAL));
     if (to < kUserBegin || (to < from + old_size && from < end)) return Error(EINVAL);
@@ -128,7 +166,10 @@ CallResult Mremap(Address from, std::uint64_t old_size, std::uint64_t size, int 
   }
   Region added = space.From(from);
   if (size < old_size) space.Unmap(from + size, std::min(from + old_size, kUserEnd));
-  if (to != from) space.Move(from, kept, to);
+  for (std::uint64_t moved = 0, part = 0; to != from && moved < kept; moved += part) {
+    part = std::min(kept, space.Find(from + moved)->end - from) - moved;
+    space.Move(from + moved, part, to + moved);
+  }
   added.end = to + size;
   if (added.file) added.offset += kept;
   if (size > kept) space.Map(to + kept, std::move(added));
@@ -141,11 +182,23 @@ CallResult Brk(Address wanted) {
   const Address old_end = PageEnd(space.break_end);
   const Address end = PageEnd(wanted);
   if (end > old_end) {
-    if (!space.IsFree(old_end, end) || !CheckGrowth(end - old_end)) return space.break_end;
+    if (!space.IsFree(old_end, end) || !CheckGrowth(end - old_end, /*is_data=*/true)) return space.break_end;
     space.Map(old_end, {.end = end, .protection = PROT_READ | PROT_WRITE});
   }
   if (end < old_end) space.Unmap(end, old_end);
   return space.break_end = wanted;
+}
+
+CallResult PunchHoles(Address begin, Address end) {
+  for (Address at = begin; at < end;) {
+    const Region part = ThisSpace().From(at);
+    if (!part.file) return Error(EINVAL);
+    if (!part.is_shared || !part.may_write) return Error(EACCES);
+    part.file->contents.Zero(part.offset, std::min(part.end, end) - at);
+    part.file->NoteModified();
+    at = part.end;
+  }
+  return 0;
 }
 
 CallResult Madvise(Address begin, std::uint64_t size, int advice) {
@@ -162,6 +215,8 @@ CallResult Madvise(Address begin, std::uint64_t size, int advice) {
       return 0;
     case MADV_DONTFORK:  // It only saves a fork some work, unless the child then expects a fault.
       return 0;
+    case MADV_REMOVE:
+      return PunchHoles(begin, TRY(EndOfMappedRange(begin, size)));
     default:
       return Error(EINVAL);
   }

@@ -1,5 +1,5 @@
-// The calls that give ENOSYS. Any other that the kernel lacks fails the test by name. docs/kernel.md has this table, and
-// tests/linux_commands/test_calls.py checks that against the kernel's own answers.
+// The calls that give ENOSYS. Any other that the kernel lacks fails the test by name. docs/kernel.md has this table,
+// and tests/linux_commands/test_calls.py checks that against the kernel's own answers.
 #pragma once
 
 #include <sys/syscall.h>
@@ -33,7 +33,8 @@ constexpr bool MayBeAbsent(std::uint64_t number) {
       /* USERFAULTFD */ SYS_userfaultfd,
       /* X86_INTEL_MEMORY_PROTECTION_KEYS */ SYS_pkey_alloc, SYS_pkey_mprotect};
   // clang-format on
-  const bool has_no_call = (number > SYS_rseq && number < SYS_pidfd_send_signal) || number > SYS_set_mempolicy_home_node;
+  const bool has_no_call =
+      (number > SYS_rseq && number < SYS_pidfd_send_signal) || number > SYS_set_mempolicy_home_node;
   return has_no_call || std::ranges::count(kConfigured, number) > 0;
 }
 

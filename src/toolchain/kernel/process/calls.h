@@ -58,6 +58,8 @@ void AddTimeCalls(CallTable& table);
 void AddFutexCalls(CallTable& table);
 void AddDescriptorCalls(CallTable& table);
 void AddTransferCalls(CallTable& table);
+void AddSpliceCalls(CallTable& table);
+void AddProcessDescriptorCalls(CallTable& table);
 void AddNameCalls(CallTable& table);
 void AddAttributeCalls(CallTable& table);
 void AddPollCalls(CallTable& table);

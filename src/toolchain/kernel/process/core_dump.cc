@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <sys/procfs.h>
 #include <sys/user.h>
+#include <cstring>
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/paths.h"
@@ -26,8 +27,8 @@ std::string Note(std::uint32_t type, std::string_view bytes) {
 // Without the flags, of which some are undefined.
 std::string NoteOfThread(const Thread& thread, int signal) {
   const Registers& r = thread.registers;
-  const user_regs_struct general = {r[kR15], r[kR14], r[kR13], r[kR12], r[kRbp], r[kRbx], r[kR11], r[kR10],
-                                    r[kR9],  r[kR8],  r[kRax], r[kRcx], r[kRdx], r[kRsi], r[kRdi], ~0ULL,
+  const user_regs_struct general = {r[kR15], r[kR14], r[kR13], r[kR12], r[kRbp], r[kRbx],         r[kR11], r[kR10],
+                                    r[kR9],  r[kR8],  r[kRax], r[kRcx], r[kRdx], r[kRsi],         r[kRdi], ~0ULL,
                                     r.rip,   0x33,    0x202,   r[kRsp], 0x2b,    r.thread_pointer};
   elf_prstatus status;
   std::memset(&status, 0, sizeof status);
@@ -104,12 +105,11 @@ Result<> Write(Contents& core, int signal, std::uint64_t limit) {
       static constexpr std::array<char, kPageBytes> kZeros{};
       const std::string_view page(reinterpret_cast<const char*>(load.p_vaddr + at), kPageBytes);
       if (page == BytesOf(kZeros)) continue;
-      if ((written += kPageBytes) > limit) return false;
+      if ((written += kPageBytes) > limit) return {};
       TRY(core.Write(load.p_offset + at, page));
     }
   }
-  TRY(core.Resize(size));
-  return true;
+  return core.Resize(size);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/process/absent_calls.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
@@ -25,20 +26,9 @@ constexpr NamedCall kNames[] = {
 #include "system_call_names.inc"
 };
 
-// Linux may lack these, by its age or its configuration, so programs have another way. So it is with all after rseq.
-bool IsOptional(std::uint64_t number) {
-  constexpr std::uint64_t kOptional[] = {
-      SYS_copy_file_range, SYS_splice,        SYS_tee,           SYS_vmsplice,        SYS_rseq,
-      SYS_membarrier,      SYS_get_mempolicy, SYS_set_mempolicy, SYS_mbind,           SYS_migrate_pages,
-      SYS_move_pages,      SYS_pkey_alloc,    SYS_pkey_mprotect, SYS_io_uring_setup,  SYS_io_setup,
-      SYS_userfaultfd,     SYS_bpf,           SYS_kcmp,          SYS_perf_event_open, SYS_name_to_handle_at,
-      SYS_keyctl,          SYS_inotify_init,  SYS_inotify_init1, SYS_fanotify_init,   SYS_process_vm_readv};
-  return number > SYS_rseq || std::ranges::count(kOptional, number) > 0;
-}
-
 CallResult Handle(std::uint64_t number, const CallTable::Arguments& arguments) {
   if (const CallTable::Handler handler = table.Find(number)) return handler(arguments);
-  if (!IsOptional(number)) FailAsUnsupported("called " + CallName(number));
+  if (!MayBeAbsent(number)) FailAsUnsupported("called " + CallName(number));
   if (number == SYS_inotify_init || number == SYS_inotify_init1) {
     Warn(Text(ThisProcess().name, " asked to watch files, and was told that this kernel has no inotify"));
   }
@@ -52,8 +42,8 @@ bool IsOfMemory(std::uint64_t number) {
 }
 
 bool MovesBytes(std::uint64_t number) {
-  constexpr std::uint64_t kMovers[] = {SYS_read,  SYS_write,  SYS_pread64,  SYS_pwrite64,
-                                       SYS_readv, SYS_writev, SYS_sendfile, SYS_getrandom};
+  constexpr std::uint64_t kMovers[] = {SYS_read,   SYS_write,    SYS_pread64,   SYS_pwrite64, SYS_readv,
+                                       SYS_writev, SYS_sendfile, SYS_getrandom, SYS_splice,   SYS_copy_file_range};
   return std::ranges::count(kMovers, number) > 0;
 }
 
@@ -80,9 +70,10 @@ void Trace(const Thread& thread, std::uint64_t number, const CallTable::Argument
 }  // namespace
 
 void FillCallTable() {
-  for (const auto add : {AddMemoryCalls, AddLifeCalls, AddWaitCalls, AddExecCalls, AddIdentityCalls, AddHostCalls,
-                         AddSignalCalls, AddTimeCalls, AddFutexCalls, AddDescriptorCalls, AddTransferCalls,
-                         AddNameCalls, AddAttributeCalls, AddPollCalls, AddEpollCalls, AddEventCalls, AddSocketCalls}) {
+  for (const auto add :
+       {AddMemoryCalls, AddLifeCalls, AddWaitCalls, AddExecCalls, AddIdentityCalls, AddHostCalls, AddSignalCalls,
+        AddTimeCalls, AddFutexCalls, AddDescriptorCalls, AddTransferCalls, AddNameCalls, AddAttributeCalls,
+        AddPollCalls, AddEpollCalls, AddEventCalls, AddSocketCalls, AddSpliceCalls, AddProcessDescriptorCalls}) {
     add(table);
   }
 }

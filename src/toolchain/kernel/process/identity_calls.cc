@@ -2,8 +2,6 @@
 
 #include <sys/prctl.h>
 #include "toolchain/kernel/core/ending.h"
-#include "toolchain/kernel/core/node.h"
-#include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/loader.h"
 
@@ -87,10 +85,6 @@ CallResult Prlimit(int id, unsigned resource, User<rlimit> wanted, User<rlimit> 
     process.limits[resource] = limit;
     if (resource == RLIMIT_STACK && &process == &ThisProcess()) GrowStack();
     if (resource == RLIMIT_CPU && !process.has_ended()) ApplyRunTimeLimit(process);
-    if ((resource == RLIMIT_DATA || resource == RLIMIT_NPROC) && limit.rlim_cur < before.rlim_cur) {
-      Warn(Text(ThisProcess().name, " lowered ", resource == RLIMIT_DATA ? "RLIMIT_DATA" : "RLIMIT_NPROC",
-                ", which this kernel does not enforce"));
-    }
   }
   return old.StoreUnlessNull(before);
 }
@@ -138,9 +132,13 @@ CallResult Prctl(int request, Address argument) {
       return 0;
     case PR_GET_CHILD_SUBREAPER:
       return User<int>{argument}.Store(process.reaps_orphans ? 1 : 0);
-    // Nothing is dumped, nothing gives privileges, and timers are exact.
     case PR_SET_DUMPABLE:
+      if (argument > 1) return Error(EINVAL);
+      ThisSpace().forbids_dump = argument == 0;
+      return 0;
     case PR_GET_DUMPABLE:
+      return ThisSpace().forbids_dump ? 0 : 1;
+    // Nothing gives privileges, and timers are exact.
     case PR_SET_NO_NEW_PRIVS:
     case PR_SET_TIMERSLACK:
     case PR_SET_THP_DISABLE:

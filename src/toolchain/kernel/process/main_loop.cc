@@ -8,6 +8,7 @@
 #include "toolchain/kernel/cpu/engine.h"
 #include "toolchain/kernel/cpu/fetch.h"
 #include "toolchain/kernel/debug/stops.h"
+#include "toolchain/kernel/memory/user.h"
 #include "toolchain/kernel/process/dispatch.h"
 #include "toolchain/kernel/process/loader.h"
 #include "toolchain/kernel/process/pauses.h"
@@ -20,8 +21,12 @@ namespace {
 
 using Kind = DecodedInstruction::Kind;
 
-void RaiseBadAccess(Address address) {
+// Bits of a page fault's code.
+constexpr std::uint64_t kPresent = 1, kRead = 0, kWrite = 2, kByUser = 4, kFetch = 16;
+
+void RaiseBadAccess(Address address, std::uint64_t access) {
   const Region* const region = ThisSpace().Find(address);
+  ThisThread().fault_error = access | kByUser | (region != nullptr && region->Allows(PROT_READ) ? kPresent : 0);
   if (region != nullptr && region->is_past_end && region->protection != PROT_NONE) {
     return RaiseFault(SIGBUS, BUS_ADRERR, address);
   }
@@ -35,7 +40,7 @@ void OnFault(const HostFault& fault) {
   if (fault.code == SI_KERNEL) return RaiseFault(fault.signal, SI_KERNEL, 0);
   const Region* const region = ThisSpace().Find(fault.address);
   if (fault.signal == SIGBUS && region != nullptr && !region->is_past_end) MustSucceed(-1, "have more memory");
-  RaiseBadAccess(fault.address);
+  RaiseBadAccess(fault.address, fault.is_write ? kWrite : kRead);
 }
 
 [[noreturn]] void FailAtInstruction(const DecodedInstruction& instruction, Address pc) {
@@ -45,6 +50,21 @@ void OnFault(const HostFault& fault) {
   for (std::size_t i = 0; i < 6; ++i) bytes += Hex(instruction.bytes[i], 2) + " ";
   FailTest(Text(ThisProcess().name, " reached an instruction that is beyond x86-64-v3 or depends on the processor (",
                 bytes, "...) at ", place, "; build it with -march=x86-64-v3 or lower"));
+}
+
+// Linux's vsyscall page, which C libraries up to 2.21 call if there is no vDSO. False if `rip` is no entry of it.
+bool CallFromFixedPage(Registers& registers) {
+  constexpr Address kPage = 0xffff'ffff'ff60'0000, kSpacing = 1024;
+  constexpr std::array kCalls = {SYS_gettimeofday, SYS_time, SYS_getcpu};
+  const Address offset = registers.rip - kPage;
+  if (offset % kSpacing != 0 || offset / kSpacing >= kCalls.size()) return false;
+  const Result<Address> caller = User<Address>{registers[kRsp]}.Load();
+  if (!caller) return false;
+  registers[kRax] = kCalls[offset / kSpacing];
+  registers[kRsp] += sizeof(Address);
+  registers.rip = *caller;
+  MakeCall();
+  return true;
 }
 
 void OnInstruction(Registers& registers, bool counts_ticks) {
@@ -69,7 +89,8 @@ void OnInstruction(Registers& registers, bool counts_ticks) {
     case Kind::kPrivileged:
       return RaiseFault(SIGSEGV, SI_KERNEL, 0);
     case Kind::kCutShort:
-      return RaiseBadAccess(fetcher.end());
+      if (!CallFromFixedPage(registers)) RaiseBadAccess(fetcher.end(), kFetch);
+      return;
     case Kind::k32Bit:
     case Kind::kRefused:
       FailAtInstruction(instruction, registers.rip);
@@ -82,7 +103,9 @@ void OnInstruction(Registers& registers, bool counts_ticks) {
   }
   if (instruction.kind < Kind::kSystemCall) return code_cache.Empty();  // It was not there when it was translated.
   if (const auto done = Emulate(instruction, registers); !done) {
-    done.error() == 0 ? RaiseFault(SIGSEGV, SI_KERNEL, 0) : RaiseBadAccess(done.error());
+    const bool stores = instruction.kind == Kind::kXsave || instruction.kind == Kind::kFxsave ||
+                        instruction.kind == Kind::kPushFlags || instruction.kind == Kind::kStoreX87Environment;
+    done.error() == 0 ? RaiseFault(SIGSEGV, SI_KERNEL, 0) : RaiseBadAccess(done.error(), stores ? kWrite : kRead);
   }
 }
 

@@ -146,7 +146,7 @@ siginfo_t DescribeChange(const Process& process, int wait_status) {
   } else if (WIFSTOPPED(wait_status)) {
     info.si_code = CLD_STOPPED;
   } else if (WIFSIGNALED(wait_status)) {
-    info.si_code = CLD_KILLED;
+    info.si_code = WCOREDUMP(wait_status) ? CLD_DUMPED : CLD_KILLED;
     info.si_status = WTERMSIG(wait_status);
   }
   return info;
@@ -160,6 +160,7 @@ void ReportToParent(Process& process, int wait_status) {
     siginfo_t info = DescribeChange(process, wait_status);
     if (process.has_ended()) info.si_signo = process.exit_signal;
     const bool is_ignored = info.si_signo == SIGCHLD && action.handler == kIgnore;
+    process.parent->first_for_child_signal = process.parent_thread;
     if (!is_ignored && (process.has_ended() || (action.flags & SA_NOCLDSTOP) == 0)) SendSignal(*process.parent, info);
     is_wanted = !is_ignored && (info.si_signo != SIGCHLD || (action.flags & SA_NOCLDWAIT) == 0);
   }

@@ -54,6 +54,8 @@ struct Thread {
   PendingSignals pending;
   stack_t signal_stack = {.ss_sp = nullptr, .ss_flags = SS_DISABLE, .ss_size = 0};
 
+  std::uint64_t fault_error = 0;  // The processor's code for its last page fault.
+
   Address clear_id_at = 0;  // As it ends.
   Address robust_futexes = 0;
 };
@@ -89,6 +91,7 @@ struct PosixTimer {
 struct Process : Inherited {
   int id = 0;
   Process* parent = nullptr;
+  int parent_thread = 0;  // Which forked it.
   int exit_signal = SIGCHLD;
   int parent_death_signal = 0;
   bool reaps_orphans = false;
@@ -104,6 +107,7 @@ struct Process : Inherited {
   bool is_stopped = false;
   std::optional<int> news;  // A wait status that its parent has yet to collect.
   PendingSignals pending;
+  int first_for_child_signal = 0;  // The thread that forked the child of the last SIGCHLD.
 
   Nanoseconds run_time = 0;
   Nanoseconds childrens_run_time = 0;

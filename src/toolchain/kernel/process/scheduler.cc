@@ -30,11 +30,19 @@ std::uint64_t DrawSlice() {
   return (word >> 16) % 4 == 0 ? ticks >> (word >> 32) % 10 : ticks;
 }
 
+// As that thread would find it, since a signalfd is ready for the signals of whichever thread asks.
+bool IsReady(Thread& thread) {
+  Thread* const running = std::exchange(this_thread, &thread);
+  const bool is_ready = thread.call.is_ready && thread.call.is_ready();
+  this_thread = running;
+  return is_ready;
+}
+
 bool CanRun(Thread& thread) {
   if (thread.has_ended) return false;
   if (thread.process->is_stopped) return (thread.process->pending.set() & SetOf(SIGKILL)) != 0;
   const Call& call = thread.call;
-  return !call.is_repeated || Now() >= call.deadline || WakesForSignal(thread) || (call.is_ready && call.is_ready());
+  return !call.is_repeated || Now() >= call.deadline || WakesForSignal(thread) || IsReady(thread);
 }
 
 // Whether the end of its slice, which the seed chose, lets another thread of its process run in the midst of its work.

@@ -36,6 +36,7 @@ Frame MakeFrame(const Thread& thread, const siginfo_t& info, Address vectors_at)
   if ((info.si_signo == SIGSEGV || info.si_signo == SIGBUS) && info.si_code > 0) {
     general[REG_CR2] = reinterpret_cast<greg_t>(info.si_addr);
     general[REG_TRAPNO] = info.si_code == SI_KERNEL ? 13 : 14;
+    if (info.si_code != SI_KERNEL) general[REG_ERR] = static_cast<greg_t>(thread.fault_error);
   }
   frame.context.machine.fpregs = reinterpret_cast<fpregset_t>(vectors_at);
   frame.context.stack.ss_sp = thread.signal_stack.ss_sp;

@@ -7,6 +7,7 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/memory/user.h"
+#include "toolchain/kernel/process/core_dump.h"
 #include "toolchain/kernel/process/scheduler.h"
 
 namespace tine::kernel {
@@ -18,12 +19,24 @@ constexpr SignalSet kFaults = SetOf(SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP);
 
 int First(SignalSet signals) { return std::countr_zero((signals & kFaults) != 0 ? signals & kFaults : signals) + 1; }
 
+// Linux offers SIGCHLD first to the thread that forked the child, and any other signal to the main thread.
+const Thread& FirstOffered(const Process& process, int signal) {
+  const auto forker = std::ranges::find(process.threads, process.first_for_child_signal, &Thread::id);
+  return signal == SIGCHLD && forker != process.threads.end() ? **forker : *process.threads[0];
+}
+
 // A signal for a process goes to its oldest thread that does not block it. Python needs that to be its main thread.
 SignalSet Takeable(const Thread& thread) {
   SignalSet shared = thread.process->pending.set();
   for (const Thread* older : thread.process->threads) {
     if (shared == 0 || older == &thread) break;
     shared &= older->mask | SetOf(SIGKILL);
+  }
+  if ((thread.process->pending.set() & SetOf(SIGCHLD)) != 0 && !thread.process->has_ended()) {
+    // One that would be ignored waits for that thread, which has blocked it in order to collect it.
+    const Thread& first = FirstOffered(*thread.process, SIGCHLD);
+    if ((first.mask & SetOf(SIGCHLD)) == 0 || IsIgnored(*thread.process, SIGCHLD))
+      shared = &first == &thread ? shared | SetOf(SIGCHLD) : shared & ~SetOf(SIGCHLD);
   }
   return (shared | thread.pending.set()) & ~thread.mask;
 }
@@ -54,7 +67,7 @@ void Die(const siginfo_t& info) {
     if (ThisProcess().id != kFirstProcessId)
       Warn(Text(ThisProcess().name, " was killed by ", SignalName(info.si_signo), cause));
   }
-  EndThisProcess(info.si_signo, cause);
+  EndThisProcess(info.si_signo | (DumpCore(info.si_signo) ? WCOREFLAG : 0), cause);
 }
 
 }  // namespace
@@ -95,7 +108,7 @@ bool SendSignal(Process& process, const siginfo_t& info, Thread* thread) {
     Discard(process, kStopping);
     if (std::exchange(process.is_stopped, false)) ReportToParent(process, __W_CONTINUED);
   }
-  const bool is_blocked = ((thread != nullptr ? thread : process.threads[0])->mask & SetOf(signal)) != 0;
+  const bool is_blocked = ((thread != nullptr ? thread : &FirstOffered(process, signal))->mask & SetOf(signal)) != 0;
   if (!is_blocked && IsIgnored(process, signal)) return true;
   return (thread != nullptr && signal != SIGKILL ? thread->pending : process.pending).Add(info);
 }

@@ -1,7 +1,9 @@
 // Waiting for children, and what they have used.
 
 #include <sys/wait.h>
+#include "toolchain/kernel/files/file.h"
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/process_descriptor.h"
 #include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
@@ -85,11 +87,18 @@ CallResult Wait4(int id, User<int> status, int options, User<rusage> usage) {
 
 CallResult Waitid(int type, int id, User<siginfo_t> info, int options, User<rusage> usage) {
   if ((options & ~(kForEitherCall | WEXITED | WNOWAIT)) != 0 || (options & (WEXITED | WSTOPPED | WCONTINUED)) == 0 ||
-      type < P_ALL || type > P_PGID) {
+      type < P_ALL || type > P_PIDFD) {
     return Error(EINVAL);
   }
   if (type == P_PGID && id == 0) id = ThisProcess().group;
-  const Collected collected = TRY(Collect({&ThisProcess(), type, id, options}, usage));
+  bool may_wait = true;
+  if (type == P_PIDFD) {
+    may_wait = (TRY(FileOf(id))->flags & O_NONBLOCK) == 0 || (options & WNOHANG) != 0;
+    id = TRY(ProcessOfDescriptor(id))->id;
+    type = P_PID;
+  }
+  const Collected collected = TRY(Collect({&ThisProcess(), type, id, options | (may_wait ? 0 : WNOHANG)}, usage));
+  if (!may_wait && !collected.child) return Error(EAGAIN);
   return info.StoreUnlessNull(collected.child ? DescribeChange(*collected.child, collected.status) : siginfo_t{});
 }
 

@@ -90,9 +90,10 @@ std::string InternetTable(int family, int type) {
                       : !peer                ? TCP_CLOSE
                       : has_heard_close      ? TCP_CLOSE_WAIT
                                              : TCP_ESTABLISHED;
-    text += Text("   ", row++, ": ", InTable(family, socket->name()), " ", InTable(family, peer.value_or({})), " ",
-                 UpperHex(state, 2), " 00000000:00000000 00:00000000 00000000  ", kUserId, "        0 ",
-                 socket->inode()->number, " 1 0000000000000000 0\n");
+    text +=
+        Text("   ", row++, ": ", InTable(family, socket->name()), " ", InTable(family, peer.value_or(SocketAddress())),
+             " ", UpperHex(state, 2), " 00000000:00000000 00:00000000 00000000  ", kUserId, "        0 ",
+             socket->inode()->number, " 1 0000000000000000 0\n");
   }
   return text;
 }
@@ -131,7 +132,8 @@ void AddNetworkFiles(Inode& proc) {
     if (name == "if_inet6") return MakeTextFile([] { return Text(Hex(1, 32), " 01 80 10 80       lo\n"); });
     if (name != "tcp" && name != "tcp6" && name != "udp" && name != "udp6") return nullptr;
     return MakeTextFile([name] {
-      return InternetTable(name.ends_with('6') ? AF_INET6 : AF_INET, name.starts_with("tcp") ? SOCK_STREAM : SOCK_DGRAM);
+      return InternetTable(name.ends_with('6') ? AF_INET6 : AF_INET,
+                           name.starts_with("tcp") ? SOCK_STREAM : SOCK_DGRAM);
     });
   };
   const auto list = [] { return std::vector<std::string>{"if_inet6", "tcp", "tcp6", "udp", "udp6", "unix"}; };

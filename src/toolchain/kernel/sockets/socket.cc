@@ -2,8 +2,10 @@
 
 #include <sys/ioctl.h>
 #include <cstring>
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/process/process.h"
+#include "toolchain/kernel/sockets/network.h"
 
 namespace tine::kernel {
 namespace {
@@ -91,6 +93,7 @@ void Socket::Deliver(std::string bytes, Envelope envelope) {
 }
 
 CallResult Socket::Send(Buffers& from, int flags, Envelope& envelope) {
+  if ((flags & MSG_OOB) != 0 && is_tcp()) FailAsUnsupported("sent urgent data with MSG_OOB");
   if ((flags & MSG_OOB) != 0) return Error(EOPNOTSUPP);
   const CallResult count = type_ == SOCK_DGRAM ? SendDatagram(from, envelope) : SendInConnection(from, envelope);
   return count == Error(EPIPE) && type_ == SOCK_STREAM && (flags & MSG_NOSIGNAL) == 0 ? FailAsBrokenPipe() : count;
@@ -212,7 +215,7 @@ CallResult Socket::Write(Buffers& from, Offset /*offset*/) {
 }
 
 CallResult Socket::Control(std::uint32_t request, Address argument) {
-  if (request != FIONREAD && request != TIOCOUTQ) return Error(ENOTTY);
+  if (request != FIONREAD && request != TIOCOUTQ) return ControlInterfaces(request, argument);
   if (is_listening_) return Error(EINVAL);
   if (request == TIOCOUTQ || input_.empty()) return User<int>{argument}.Store(0);
   return User<int>{argument}.Store(type_ == SOCK_DGRAM ? input_.front().bytes.size()
