@@ -1,6 +1,7 @@
 """Random programs compute their native values as benches and as commands, whatever their widths and their data."""
 
 import random
+import re
 import subprocess
 
 import pytest
@@ -12,7 +13,8 @@ WIDTHS = (8, 16, 32, 64)
 EXPRESSIONS = (
     "{a} + {b}", "{a} - {b}", "U({a}) * {b}", "{a} ^ {k}", "{a} / T({b} | 1)", "{a} % T({b} | 1)", "S({a}) >> {b} % W",
     "U({a}) << {b} % W", "U({a}) << {n} | {b} >> (W - {n})", "{a} >> {n} | U({b}) << (W - {n})",
-    "Funnel<T, D>({a}, {b}, {c})", "T((D({a}) << W | {b}) >> {c} % W)", "std::rotl({a}, {b} & 127)", "std::rotr({a}, {n})",
+    "D({a}) << {c} % W | D({b}) >> (W - {c} % W)", "D({a}) << (W - {c} % W) | D({b}) >> {c} % W",
+    "T((D({a}) << W | {b}) >> {c} % W)", "std::rotl({a}, {b} & 127)", "std::rotr({a}, {n})",
     "std::popcount({a})", "std::countl_zero({a})", "std::countr_zero({a})", "std::byteswap({a})", "D({a}) * {b} >> W",
     "S({a}) < S({b}) ? {c} : {k}", "{a} >> {b} % W & 1 ? {c} : {a}",
 )
@@ -21,11 +23,6 @@ PRELUDE = """#include <bit>
 #include <cstdio>
 using U = std::uint64_t;
 using uint128_t = unsigned __int128;
-template <class T, class D> T Funnel(T high, T low, T by) {
-  constexpr int W = 8 * sizeof(T);
-  by %= W;
-  return by == 0 ? high : T(U(high) << by | low >> (W - by));
-}
 """
 # Each is an instruction that the kernel answers or refuses, and so would write a trap over.
 LOOKALIKES = ("9c", "9d", "0f a2", "0f 01 d0", "d9 fe", "cd 80", "0f c7 f0", "8c c0", "c5 f8 53 c0", "0f ae 20", "66 0f a5 d0")
@@ -40,6 +37,7 @@ LAYOUTS = (
     "mov ${table}, %eax; jz 1f; jnz 1f; {table}: {data}; 1: ret",
     "lea {table}(%rip), %rax; stc; jc 1f; {table}: {data}; 1: ret",
     "mov $1f, %eax; jmp *%rax; {table}: {data}; 1: mov ${table}, %eax; ret",
+    "push %rbx; call Idle; xor %eax, %eax; cpuid; pop %rbx; mov ${table}, %eax; ret; {table}: {data}",
     "jmp 1f; {table}: {data}; 1: push %rbx; xor %eax, %eax; cpuid; pop %rbx; mov ${table}, %eax; ret",
 )
 
@@ -71,7 +69,7 @@ def arithmetic(seed):
 
 
 def tables(seed):
-    draw, assembly, calls = random.Random(seed), ["Caller: .cfi_startproc; pop %rax; ret; .cfi_endproc"], []
+    draw, assembly, calls = random.Random(seed), ["Caller: .cfi_startproc; pop %rax; Idle: ret; .cfi_endproc"], []
     for number in range(300):
         pieces = [draw.choice(LOOKALIKES) if draw.random() < 0.6 else draw.randbytes(1).hex() for _ in range(draw.randint(1, 6))]
         data = bytes.fromhex(" ".join(pieces))
@@ -102,7 +100,7 @@ def test_arithmetic_of_every_width(seed, flags, tine, tmp_path, compile_program)
     source = arithmetic(seed)
     native = check_as_command(tine, tmp_path / "bench", "a.cc", source, "clang++-19", "-std=c++23", "-static", *flags)
     listing = subprocess.check_output(["objdump", "-d", tmp_path / "bench/program"], text=True)
-    assert any("shld   %cl" in line and "\t66 " in line for line in listing.splitlines()), "it has no funnel shift of 16 bits"
+    assert re.search(r"\t66 .*\tsh[lr]d +%cl", listing), "it has no funnel shift of 16 bits"
     ran = tine.run(compile_program(source, "-std=c++23", "-w", *flags))
     assert (ran.code, ran.stdout) == (0, native), ran
 

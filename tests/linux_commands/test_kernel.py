@@ -67,6 +67,20 @@ def test_code_that_no_table_names_never_shows_the_processor(tine, folder):
     assert text_of(tine, folder, "gcc -mno-red-zone hidden.c && ./a.out") == "800f00\n800f00\nc3a20f\n"
 
 
+def test_code_after_a_call_never_shows_the_processor(tine, folder):
+    (folder / "late.c").write_text(r'''
+        int printf(const char*, ...), fork(void), wait(int*);
+        __attribute__((aligned(4096))) void idle(void) {}
+        __attribute__((aligned(4096))) void ask(void) {
+          unsigned leaf = 1;
+          idle();
+          asm volatile("cpuid" : "+a"(leaf) : : "rbx", "rcx", "rdx");
+          printf("%x\n", leaf);
+        }
+        int main(void) { if (fork()) wait(0); ask(); }''')
+    assert text_of(tine, folder, "gcc late.c && ./a.out") == "800f00\n800f00\n"
+
+
 def test_time_is_invented(tine, folder):
     start, end = map(int, text_of(tine, folder, "date +%s; sleep 86400; date +%s").split())
     assert end - start in (86400, 86401)

@@ -20,6 +20,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csetjmp>
 #include <csignal>
 #include <cstdio>
@@ -69,7 +70,7 @@ void InChild(const auto& work) {
   SHOW(status);
 }
 
-// The pipes never fill, since Linux counts a spliced page's room differently.
+// Linux lends a pipe the file's own pages. So the pipes never fill, and the file that is read is never written.
 void Splices() {
   for (unsigned seed = 0; seed < 100; ++seed) {
     draws.seed(seed);
@@ -77,8 +78,8 @@ void Splices() {
     SHOW(pipe2(first, O_NONBLOCK) | pipe2(second, O_NONBLOCK));
     const int one = NewFile("one", 9000), other = NewFile("other", 100), null = open("/dev/null", O_WRONLY);
     for (int step = 0; step < 7; ++step) {
-      const int from = std::array{one, other, first[0], second[0]}[Below(4)];
-      const int to = std::array{from == one ? other : one, null, first[1], second[1]}[Below(4)];
+      const int from = std::array{one, one, first[0], second[0]}[Below(4)];
+      const int to = std::array{other, null, first[1], second[1]}[Below(4)];
       long from_at = Below(10'000), to_at = Below(10'000);
       long* const source = Below(4) == 0 ? &from_at : nullptr;
       long* const target = Below(4) == 0 && to != null ? &to_at : nullptr;
@@ -86,7 +87,7 @@ void Splices() {
       std::printf("seed %u, from %d to %d, ", seed, from - first[0], to - first[0]);
       if (call <= 1) SHOW(splice(from, source, to, target, most, 0));
       if (call == 2) SHOW(copy_file_range(from, source, to, target, most, 0));
-      if (call == 3) SHOW(sendfile(to, from == one || from == other ? from : one + (to == one ? 1 : 0), source, most));
+      if (call == 3) SHOW(sendfile(to, one, source, most));
       if (call == 4) SHOW(tee(from, to, most, 0));
       std::printf("%ld %ld %ld %ld\n", from_at, to_at, lseek(one, 0, SEEK_CUR), lseek(other, 0, SEEK_CUR));
     }

@@ -25,6 +25,8 @@ bool MayNotRunInPlace(const DecodedInstruction& instruction) {
   return MustTrap(instruction.kind) || instruction.needs_check_of_count;
 }
 
+bool MayNotReturn(Kind kind) { return kind == Kind::kCall || kind == Kind::kIndirectCall || kind == Kind::kSystemCall; }
+
 // For bytes that may be anything. Most kinds are too common in data to be looked for there, and only assembly that
 // ignores `cpuid` would run them.
 bool MayShowHost(Code code) {
@@ -84,6 +86,7 @@ class FunctionMap {
 
   // Marks what its branches lead to from its start. Data may follow a call, so it goes past one only if told to.
   void Follow(bool passes_calls) {
+    for (std::uint8_t& mark : marks_) mark &= ~kReached;
     for (std::vector<std::uint64_t> pending = {0}; !pending.empty();) {
       std::uint64_t at = pending.back();
       pending.pop_back();
@@ -119,7 +122,7 @@ class FunctionMap {
   static constexpr std::uint8_t kStart = 1, kTarget = 2, kReached = 4;
 
   static bool GoesOn(Kind kind, bool passes_calls) {
-    if (kind == Kind::kCall || kind == Kind::kIndirectCall || kind == Kind::kSystemCall) return passes_calls;
+    if (MayNotReturn(kind)) return passes_calls;
     const bool faults = kind >= Kind::kBreakpoint && kind < Kind::kRefused;
     return !faults && kind != Kind::kJump && kind != Kind::kReturn && kind != Kind::kIndirectJump;
   }
@@ -143,7 +146,7 @@ class Sweeper {
     for (; index < table.size() && table.Start(index) < end_; ++index) {
       const std::uint64_t start = table.Start(index), size = table.Size(index);
       if (size == 0 || start < known_end || !function_.Decode(Read(start, size), size)) continue;
-      function_.IsInStep() ? SweepPlainFunction(start) : SweepTangledFunction(start, size);
+      function_.IsInStep() ? SweepPlainFunction(start, size) : SweepTangledFunction(start, size);
       SweepGap(known_end, start, /*is_among_functions=*/known_end != 0);
       known_end = start + size;
     }
@@ -158,22 +161,46 @@ class Sweeper {
   }
   bool IsInChunk(std::uint64_t offset) const { return offset >= begin_ && offset < end_; }
   void Doubt(std::uint64_t offset) {
-    if (IsInChunk(offset)) swept_.doubtful_pages |= 1 << (offset - begin_) / kPageBytes;
+    if (IsInChunk(offset)) swept_.doubtful_pages |= PageOf(offset);
   }
+  std::uint16_t PageOf(std::uint64_t offset) const { return 1 << (offset - begin_) / kPageBytes; }
 
-  void SweepPlainFunction(std::uint64_t start) {
+  void SweepPlainFunction(std::uint64_t start, std::uint64_t size) {
     const auto is_wanted = [&](std::uint64_t at) { return IsInChunk(start + at); };
     if (std::ranges::none_of(function_.suspects(), is_wanted)) return;
-    if (!function_.NamesItself()) function_.Follow(/*passes_calls=*/false);
+    const bool may_trap = !function_.NamesItself();
+    if (may_trap) function_.Follow(/*passes_calls=*/false);
+    std::vector<std::uint64_t> unsure;
     for (const std::uint64_t at : function_.suspects()) {
-      if (!is_wanted(at)) continue;
-      const DecodedInstruction instruction = function_.At(at);
-      if (function_.IsReached(at) && MustTrap(instruction.kind)) {
-        swept_.traps[start + at - begin_] = instruction.bytes[0];
+      if (!function_.IsReached(at)) {
+        unsure.push_back(at);
       } else {
-        Doubt(start + at);
+        MustTrap(function_.At(at).kind) ? Trap(start, at) : Doubt(start + at);
       }
     }
+    if (!unsure.empty() && may_trap && IsInChunk(start) && IsInChunk(start + size - 1)) Guard(start, size, unsure);
+    for (const std::uint64_t at : unsure) Doubt(start + at);
+  }
+
+  // Takes from `unsure` those that only a return from a call leads to. Their pages may hold other functions that are
+  // hot, so they are in doubt only once one of the first calls is made.
+  void Guard(std::uint64_t start, std::uint64_t size, std::vector<std::uint64_t>& unsure) {
+    std::vector<std::uint64_t> calls;
+    std::uint16_t pages = 0;
+    for (std::uint64_t at = 0; at < size; ++at) {
+      if (function_.IsReached(at) && MayNotReturn(function_.At(at).kind)) calls.push_back(at);
+    }
+    function_.Follow(/*passes_calls=*/true);
+    for (const std::uint64_t at : unsure) pages |= function_.IsReached(at) ? PageOf(start + at) : 0;
+    if (std::erase_if(unsure, [&](std::uint64_t at) { return function_.IsReached(at); }) == 0) return;
+    for (const std::uint64_t at : calls) {
+      Trap(start, at);
+      swept_.guards[start + at - begin_] = pages | PageOf(start + at);
+    }
+  }
+
+  void Trap(std::uint64_t start, std::uint64_t at) {
+    if (IsInChunk(start + at)) swept_.traps[start + at - begin_] = function_.At(at).bytes[0];
   }
 
   // It has data, or instructions that share bytes. What its branches do not reach is as a gap.
