@@ -59,7 +59,8 @@ def run_bench(tine, compile_program, tmp_path):
 
 
 @pytest.mark.parametrize("baseline", [[], ["--baseline", "monday"]])
-@pytest.mark.parametrize(("tops", "cwd"), [(("monday", "merge"), "{top}"), (("2027-01-08", "2027-01-09"), "."), (("old", "new"), "{top}/{bench}")])
+@pytest.mark.parametrize(
+    ("tops", "cwd"), [(("monday", "merge"), "{top}"), (("2027-01-08", "2027-01-09"), "."), (("old", "new"), "{top}/{bench}")])
 def test_two_benches_of_one_name_are_two_jobs_in_each_nights_folder(tops, cwd, baseline, run_bench, tmp_path):
     def run(top, bench, lines, *flags):
         if "bench" in cwd:

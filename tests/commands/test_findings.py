@@ -112,7 +112,8 @@ def test_verdicts_and_the_gate_agree_with_a_plain_model(seed, tine, compile_prog
     for name, plan in plans.items():
         fewer = dataclasses.replace(plan, lines=draw.sample(plan.lines, k=draw.randint(0, len(plan.lines))))
         more = dataclasses.replace(plan, lines=draw.sample([*plan.lines, draw.choice([*OF_BENCH])], k=len(plan.lines) + 1))
-        plans[name] = draw.choice([plan, fewer, more, dataclasses.replace(plan, ending=draw.choice(["", "exit", "crash", "abort"])), draw_plan(draw)])
+        ended = dataclasses.replace(plan, ending=draw.choice(["", "exit", "crash", "abort"]))
+        plans[name] = draw.choice([plan, fewer, more, ended, draw_plan(draw)])
     change = Night(plans, draw, tmp_path / "change")
 
     def run(night, *flags):
@@ -198,13 +199,15 @@ def test_a_cocotb_failure_is_known_by_its_exception(version, tine, tmp_path):
                      f"AssertionError: {words}", "assert 0 == 1"]
         failed = f"  1.00ns WARNING  cocotb.regression      {'adds' if version == 1 else 'bench.adds'} failed"
         indented = [" " * 40 + text for text in traceback]
-        lines = ["  0.00ns INFO     cocotb.regression      running bench.adds (1/1)", *([failed, *indented] if version == 1 else [*indented, failed]),
+        lines = ["  0.00ns INFO     cocotb.regression      running bench.adds (1/1)",
+                 *([failed, *indented] if version == 1 else [*indented, failed]),
                  "  ** bench.adds       FAIL     1.00    0.00    9.10  **", "  ** TESTS=1 PASS=0 FAIL=1 SKIP=0    1.00   0.01   9.10  **"]
         return "".join(f"echo '{text}'; " for text in lines) + "exit 1"
 
     carry = cocotb(16, "the carry was lost")
     assert gate_codes(tine, tmp_path, carry, [cocotb(15, "the sum is wrong"), cocotb(20, "the carry was lost")]) == [0, 1, 1]
-    ran = run_scripts(tine, tmp_path, {"carry": carry, "sum": cocotb(15, "the sum is wrong")}, waivers=[WAIVER | {"error": "carry was lost"}])
+    scripts = {"carry": carry, "sum": cocotb(15, "the sum is wrong")}
+    ran = run_scripts(tine, tmp_path, scripts, waivers=[WAIVER | {"error": "carry was lost"}])
     assert verdicts(tine, ran.result["run"]) == {"carry": "waived", "sum": "failed"}
 
 
