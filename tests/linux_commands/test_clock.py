@@ -129,6 +129,13 @@ def test_long_work_takes_at_least_a_second_by_every_clock(texts_of, laps):
         assert len(numbers(text)) == 4 and all(SECOND <= lap < 3 * SECOND for lap in numbers(text)), (name, text)
 
 
+def test_a_driver_that_has_logged_for_long_still_times_the_programs_that_it_starts(texts_of):
+    script = ("import os, subprocess, time\nend = time.time() + 1.5\nwhile time.time() < end: os.getppid(); sum(range(20000))\n"
+              "start = time.time_ns()\n"
+              "subprocess.call(['sh', '-c', 'i=0; while [ $i -lt 500000 ]; do i=$((i + 1)); done']); print(time.time_ns() - start)")
+    assert int(texts_of({"t": {"command": ["python3", "-c", script]}})["t"]) > SECOND / 2
+
+
 def test_no_script_hangs_on_the_clock_or_finds_that_it_has_not_run(texts_of):
     texts = texts_of({
         "benchmark": "perl -MBenchmark -e 'timeit(1, sub { my $sum; $sum += $_ for 1 .. 1000 }); print 1'",
@@ -143,6 +150,13 @@ def test_no_script_hangs_on_the_clock_or_finds_that_it_has_not_run(texts_of):
 def test_a_soak_of_short_programs_loses_no_second_to_their_files(now, texts_of):
     soak = f"end=$(({now} + 1)); while [ {now} -lt $end ]; do seq 9 >log; [ -s log ]; grep -q 9 log; n=$((n + 1)); done; echo $n"
     assert int(texts_of({"t": {"command": ["bash", "-c", soak]}})["t"]) > 40
+
+
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_a_source_that_is_written_again_after_long_work_is_newer_by_whole_seconds_than_its_target(shell, texts_of):
+    work = "sh -c 'i=0; while [ $i -lt 400000 ]; do i=$((i + 1)); done'"
+    script = f"echo 1 >source; cat <source >target; {work}; echo 2 >source; perl -e 'print -M q(source) < -M q(target)'"
+    assert texts_of({"t": {"command": [shell, "-c", f"{work}; {script}"]}})["t"] == "1"
 
 
 def test_a_script_that_checks_its_own_time_at_the_end_finds_no_second_for_each_file(texts_of):

@@ -15,6 +15,7 @@ struct Clock {
   Nanoseconds now = 0;    // Deadlines go by it.
   Nanoseconds boot = 0;   // The zero of the monotonic clocks.
   Nanoseconds steps = 0;  // How far the calendar is ahead of `now`. See CacheSigns.
+  bool has_told_calendar = false;
 };
 inline constinit Clock test_clock;
 inline Nanoseconds Now() { return test_clock.now; }

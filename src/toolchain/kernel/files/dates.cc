@@ -31,6 +31,12 @@ std::map<std::pair<std::uint64_t, std::string>, Nanoseconds>& NamesGone() {
   return names;
 }
 
+bool WasAllCounted(Nanoseconds since) { return LastUncountedWork() + test_clock.steps < since; }
+
+void StepPastLastChange() {
+  if (Today() / kSecond == last_change / kSecond) test_clock.steps += kSecond - Today() % kSecond;
+}
+
 // By a process that is still running. Zero if none has.
 Nanoseconds LastReadingOfCalendar() {
   Nanoseconds last = 0;
@@ -48,11 +54,11 @@ void StepCalendar(Nanoseconds since) {
     const bool is_polled = reading > since;
     const Nanoseconds longest = is_polled ? kSecond : kBriefRound;
     CountWorkFor(longest);
-    const bool is_brief = LastUncountedWork() + test_clock.steps < since && Today() - since < longest;
+    const bool is_brief = WasAllCounted(since) && Today() - since < longest;
     if (is_brief && (is_polled || spare_steps == 0)) return;
     if (is_brief) --spare_steps;
   }
-  if (Today() / kSecond == last_change / kSecond) test_clock.steps += kSecond - Today() % kSecond;
+  StepPastLastChange();
 }
 
 bool CanCompare(const Inode& file) { return file.contents.size() <= kMostComparedBytes; }
@@ -92,7 +98,13 @@ Nanoseconds DateChange() {
 }
 
 Nanoseconds DateChangeOf(Inode& inode) {
-  if (std::exchange(inode.cache_signs, {}).may_be_cached()) StepCalendar(inode.changed);
+  const CacheSigns signs = std::exchange(inode.cache_signs, {});
+  if (signs.may_be_cached()) {
+    StepCalendar(inode.changed);
+  } else if (signs.was_read) {  // Its time may yet be compared with that of what was made from it.
+    if (!WasAllCounted(inode.changed)) StepPastLastChange();
+    if (test_clock.has_told_calendar) CountWorkFor(LastReadingOfCalendar() > inode.changed ? kSecond : kBriefRound);
+  }
   return DateChange();
 }
 

@@ -33,6 +33,7 @@ bool IsCalendar(int clock) {
 }
 
 Nanoseconds TellCalendar() {
+  test_clock.has_told_calendar = true;
   NoteReadingOfClock();
   return ThisProcess().last_read_calendar = Today();
 }

@@ -130,7 +130,10 @@ std::uint64_t TicksLeftInSlice() { return slice_left; }
 std::uint64_t TicksToCount() { return (TimeToCount() + kTimePerTick - 1) / kTimePerTick; }
 void SpendTicks(std::uint64_t ticks) { Spend(ticks, ticks * kTimePerTick); }
 void SpendOnCall() { Spend(kTicksPerCall, kTimePerCall); }
-void SpendOnProgram() { Spend(0, kTimePerProgram); }
+void SpendOnProgram() {
+  Spend(0, kTimePerProgram);
+  NoteStartOfProgram();
+}
 void SpendOnBytes(std::uint64_t count) { Spend(0, count / kBytesPerNanosecond); }
 void SpendOnUncountedWork() { Spend(0, BeginUncountedWork()); }
 

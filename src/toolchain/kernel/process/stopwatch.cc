@@ -14,6 +14,7 @@ constexpr std::uint64_t kLapsOfLaterSurvey = 32;
 constexpr std::uint64_t kFirstThinning = 4, kMostThinning = 32;
 // Shorter laps cost more in their calls than in their counting.
 constexpr Nanoseconds kShortestGuess = 100'000;
+constexpr Nanoseconds kBriefLap = kSecond / 10;
 // One tick of `times`.
 constexpr Nanoseconds kLeastRunTime = kSecond / 100;
 
@@ -43,9 +44,19 @@ void Stopwatch::Read(Nanoseconds work) {
   if (last == kNever) return;
   if (is_surveying_) return Survey(std::min(work - last, Reach()));
   counted_ -= std::min({counted_, work - last, Probe()});
-  if (counted_ > 0) return;
+  if (counted_ == 0) BeginSurvey();
+}
+
+bool Stopwatch::SurveyIfBrief() {
+  if (is_surveying_ || usual_lap_ >= kBriefLap) return false;
+  BeginSurvey();
+  return true;
+}
+
+void Stopwatch::BeginSurvey() {
   is_surveying_ = true;
-  squares_ = laps_ = 0;
+  counted_ = laps_ = 0;
+  squares_ = 0;
 }
 
 void Stopwatch::Survey(Nanoseconds lap) {
@@ -56,8 +67,8 @@ void Stopwatch::Survey(Nanoseconds lap) {
   // Each lap weighs as much as it is long, since the short ones will be counted whole.
   usual_lap_ = static_cast<Nanoseconds>(squares_ / static_cast<double>(counted_));
   thinning_ = std::clamp(2 * thinning_, kFirstThinning, kMostThinning);
-  is_surveying_ = usual_lap_ < kShortestGuess;
-  if (is_surveying_) squares_ = counted_ = laps_ = 0;
+  is_surveying_ = false;
+  if (usual_lap_ < kShortestGuess) BeginSurvey();
 }
 
 void NoteReadingOfClock() {
@@ -78,6 +89,13 @@ void NoteReadingOfClock() {
 
 void NoteOtherCall() {
   if (std::exchange(quiet, nullptr) != nullptr) PlanCounting();
+}
+
+void NoteStartOfProgram() {
+  for (const Process* process = ThisProcess().parent; process != nullptr; process = process->parent) {
+    if (Stopwatch& watch = StopwatchOf(*process); watch.SurveyIfBrief()) running.push_back(&watch);
+  }
+  PlanCounting();
 }
 
 void CountWorkFor(Nanoseconds time) {

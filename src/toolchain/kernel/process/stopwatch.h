@@ -15,6 +15,8 @@ class Stopwatch {
  public:
   // `work` is the time of all the test's work so far.
   void Read(Nanoseconds work);
+  // If its laps have been too brief to tell how long a program runs, this one is counted whole. False otherwise.
+  bool SurveyIfBrief();
 
   // The work until then is to be counted. `is_quiet` says that the test has only computed since the reading.
   Nanoseconds CountsUntil(bool is_quiet) const { return read_at_ + (is_quiet || is_surveying_ ? Reach() : Probe()); }
@@ -24,6 +26,7 @@ class Stopwatch {
  private:
   Nanoseconds Reach() const;
   Nanoseconds Probe() const { return usual_lap_ / thinning_; }
+  void BeginSurvey();
   void Survey(Nanoseconds lap);
 
   Nanoseconds read_at_ = kNever;
@@ -40,6 +43,8 @@ class Stopwatch {
 void NoteReadingOfClock();
 // It begins a call that does more than manage its memory.
 void NoteOtherCall();
+// It starts a program, which its ancestors may be timing.
+void NoteStartOfProgram();
 // So much of the coming work is to be counted, whoever reads the clock.
 void CountWorkFor(Nanoseconds time);
 
