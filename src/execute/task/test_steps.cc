@@ -3,6 +3,9 @@
 #include <ranges>
 
 #include "base/glob.h"
+#include "execute/command/image_stack.h"
+#include "execute/command/linked_folders.h"
+#include "execute/command/waveforms.h"
 #include "execute/task/command_attempt.h"
 #include "execute/task/command_line.h"
 #include "execute/task/task_fault.h"
@@ -106,10 +109,11 @@ Result<std::optional<std::string>> TestSteps::Begin() {
   }
   std::string names;
   ForEachPassedName(before->names, [&](const abi::PassedName& name) {
-    if (name.kind == kLink ? !lent.contains(std::string(name.path)) : name.target.empty()) name.AppendTo(names);
+    const bool is_known = name.kind == kGone || name.kind == kFolder || name.kind == kMode;
+    if (is_known || (name.kind == kLink && !lent.contains(std::string(name.path)))) name.AppendTo(names);
   });
   TRY(files_.AddText(std::string(abi::kPassedNamesFile), AsBytes(folder_.ForBench(names))));
-  return before->failure ? std::optional(before->failure->reason) : std::nullopt;
+  return before->failure && !before->failure->may_go_on ? std::optional(before->failure->reason) : std::nullopt;
 }
 
 LinksToFiles TestSteps::LentLinks(const StepRecord& before) const {
@@ -204,20 +208,25 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   test_.set_lines_before(lines_);
   std::optional<StepFailure> failure = before.failure;
   Judgement judged;
+  if (failure && failure->may_go_on) {
+    judged = {.findings = failure->findings, .reason = failure->reason};
+    failure.reset();
+  }
   std::optional<std::string> misuse;
   PassedFiles passed = TRY(FilesForAfter(before, misuse));
   TRY(CopyLinkedFiles(passed));
+  names_ = passed.names;
+  TRY(CopyFilesOfLinkedFolders({}));
   test_.set_files_of_before(LogsOfBefore(before));
   if (!failure && misuse && result.outcome == Outcome::kOk) failure = {.reason = *misuse};
-  if (!failure && test_.setup().after && (judged = TRY(test_.FindErrors(result, blobs_))).may_go_on) {
-    result = {.test = result.test};
-    failure = TRY(RunAfter(before, std::move(passed), spent));
+  if (!failure && (test_.setup().after || judged.reason)) {
+    judged.Add(TRY(test_.FindErrors(result, blobs_)));
+    if (judged.may_go_on) result = {.test = result.test};
+    if (judged.may_go_on && test_.setup().after) failure = TRY(RunAfter(before, std::move(passed), spent));
   }
   if (failure) {
-    // The bench never ran if `before` has failed.
-    judged.Add(failure->findings.empty()
-                   ? JudgementOf(FindingOfReason(failure->reason), test_.waivers(), test_.name())
-                   : Judgement{failure->findings, failure->reason, failure->may_go_on && !before.failure});
+    judged.Add(failure->findings.empty() ? JudgementOf(FindingOfReason(failure->reason), test_.waivers(), test_.name())
+                                         : Judgement{failure->findings, failure->reason, failure->may_go_on});
     result.exit_code = failure->exit_code;
     result.test->timed_out = failure->timed_out;
   }
@@ -225,6 +234,7 @@ Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent)
   test_.set_files_of_before(LogsOfBefore(before));
   TRY(test_.Conclude(result, blobs_, std::move(judged)));
   TRY(PutTextFirst(before, result));
+  AddOutputModes(ModesOfOutputs(), test_.name(), blobs_.task(), result);
   return kept && !kept->failure ? KeepBefore(*kept, test_.name(), result.files, blobs_) : Result<>();
 }
 
@@ -251,6 +261,7 @@ Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before,
     const std::optional<std::string> name = folder_.NameOf(link);
     if (name && !earlier.files.contains(link)) files_.Forget(*name);
   }
+  for (const auto& [name, original] : std::exchange(copies_, {})) files_.Forget(name);
   TRY(Adopt(after));
   for (const std::string& path : after.files | std::views::keys) written_since_before_.insert(path);
   ForEachPassedName(after.names, [&](const abi::PassedName& name) {
@@ -268,6 +279,8 @@ Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before,
     files_.Forget(*name);
     TRY(CopyInto(files_, *name, {blobs_.task(), link.contents}, blobs_));
   }
+  names_ += after.names;
+  TRY(CopyFilesOfLinkedFolders(after));
   const auto is_written = [&](const std::string& path) { return after.files.contains(path); };
   const std::optional<std::string> misuse = FindWrittenHardLink(before, is_written);
   return misuse && !after.failure ? FailureOf("after", "it " + *misuse) : after.failure;
@@ -280,9 +293,12 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
   PassedFiles passed;
   std::string outside;
   const auto mark_gone = [&](std::string_view path) { abi::PassedName{kGone, path, ""}.AppendTo(passed.names); };
+  std::vector<abi::PassedName> holes;
   ForEachPassedName(before.names, [&](const abi::PassedName& name) {
     if (name.kind == kLeadsTo || name.kind == kHardLink) return;
-    folder_.NameOf(name.path) && name.kind != kDated ? mark_gone(name.path) : name.AppendTo(outside);
+    if (!folder_.NameOf(name.path) || name.kind == kDated || name.kind == kLinkedFolder) return name.AppendTo(outside);
+    if (name.kind == kHole) return holes.push_back(name);
+    if (name.kind != kMode) mark_gone(name.path);
   });
   for (const auto& [path, contents] : FilesOf(before)) {
     folder_.NameOf(path) ? mark_gone(path) : void(passed.files[path] = {blobs_.task(), contents});
@@ -300,11 +316,15 @@ Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before, std::opti
     const std::string path = folder_.PathOf(name);
     const FileRef contents = (passed.files[path] = TRY(files_.SealWithMaker(name))).contents;
     const auto old = before.files.find(path);
+    if (old == before.files.end()) passed.made_by_bench.insert(path);
     // A child that crashed has left no dates.
     if (old != before.files.end() && old->second != contents && !written.contains(path)) {
       abi::PassedName{kDated, path, abi::PassedName::kNext}.AppendTo(passed.names);
       written.insert(old->first);
     }
+  }
+  for (const abi::PassedName& hole : holes) {
+    if (!written.contains(hole.path)) hole.AppendTo(passed.names);
   }
   for (const std::string_view path : written) written_since_before_.emplace(path);
   const auto is_written = [&](const std::string& path) { return written.contains(path); };
@@ -342,12 +362,66 @@ Result<> TestSteps::CopyLinkedFiles(const PassedFiles& passed) {
   return {};
 }
 
+Result<> TestSteps::CopyFilesOfLinkedFolders(const StepRecord& after) {
+  if (!keeps_trees()) return {};
+  LinkedFolders::Targets targets;
+  const auto add = [&](std::string_view link, const std::string& folder) {
+    const std::optional<std::string> name = folder_.NameOf(link);
+    const std::string top = folder_.PathOf("");
+    if (name && folder.starts_with(top)) targets[*name + "/"] = folder.substr(top.size());
+  };
+  for (const auto& [link, end] : FollowLinks(names_)) add(link, end + "/");
+  ForEachPassedName(names_, [&](const abi::PassedName& name) {
+    if (name.kind == kLinkedFolder) add(name.path, std::string(name.target));
+  });
+  if (targets.empty()) return {};
+  // The bench may have named a file through a link that it could not see, and `after` has changed it by its own name.
+  std::set<std::string_view> changed;
+  ForEachPassedName(after.names, [&](const abi::PassedName& name) {
+    if (name.kind == kGone || after.files.contains(std::string(name.path))) changed.insert(name.path);
+  });
+  const TargetAt target_at = [&](const std::filesystem::path& path) {
+    const auto found = targets.find(folder_.NameOf(path.native()).value_or("") + "/");
+    return found == targets.end() ? "" : folder_.PathOf(found->second);
+  };
+  for (const std::string& name : TRY(files_.Names())) {
+    if (name.starts_with('/')) continue;
+    const std::filesystem::path path = folder_.PathOf(name);
+    const std::string own = FollowPath(path.parent_path(), target_at) / path.filename();
+    if (own != path.native() && changed.contains(own)) files_.Forget(name);
+  }
+  const TestSetup& setup = test_.setup();
+  const LinkedFolders linked(targets, NamedGlobsOf(test_, setup.before ? *setup.before : *setup.after));
+  for (const std::string& name : TRY(files_.Names())) {
+    if (name.starts_with('/')) continue;
+    for (const std::string& other : linked.OtherNamesOf(name)) {
+      if (const auto found = TRY(files_.LookUp(other)); found != abi::LookUp::kNothing) continue;
+      TRY(CopyInto(files_, other, TRY(files_.SealWithMaker(name)), blobs_));
+      copies_[other] = name;
+    }
+  }
+  return {};
+}
+
+OutputModes TestSteps::ModesOfOutputs() const {
+  OutputModes modes;
+  ForEachPassedName(names_, [&](const abi::PassedName& changed) {
+    const std::optional<std::string> name = folder_.NameOf(changed.path);
+    if (name && changed.kind == kGone) modes.erase(*name);
+    if (name && changed.kind == kMode) modes[*name] = changed.mode();
+  });
+  return modes;
+}
+
 TestLogs::EarlierFiles TestSteps::LogsOfBefore(const StepRecord& before) const {
   TestLogs::EarlierFiles logs;
   if (test_.setup().logs.empty()) return logs;
   for (const auto& [path, contents] : FilesOf(before)) {
     if (const auto name = folder_.NameOf(path))
       logs[*name] = {{blobs_.task(), contents}, written_since_before_.contains(path)};
+  }
+  for (const auto& [copy, original] : copies_) {
+    if (logs.contains(original)) logs[copy] = logs.at(original);
   }
   return logs;
 }
@@ -357,10 +431,14 @@ Result<> TestSteps::DropUnlistedOutputs() {
   const std::optional<std::vector<std::string>> globs =
       OutputGlobsOf(test_, setup.before ? *setup.before : *setup.after);
   if (!globs) return {};
+  std::optional<std::string> warning;
   for (const std::string& name : TRY(files_.Names())) {
     const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
-    if (!name.starts_with('/') && std::ranges::none_of(*globs, matches)) files_.Forget(name);
+    if (name.starts_with('/') || std::ranges::any_of(*globs, matches)) continue;
+    if (!warning && keeps_trees()) warning = WarnOfDroppedWaveform(name);
+    files_.Forget(name);
   }
+  if (warning) test_.AddWarning(abi::Warn::Kind::kFile, warning->substr(0, Warning::kMostBytes));
   return {};
 }
 

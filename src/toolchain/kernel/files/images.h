@@ -17,6 +17,9 @@ const abi::ImageHeader& HeaderOf(int image);
 const abi::ImageEntry& EntryOf(int image, std::uint64_t number);
 std::string_view TextOf(int image, std::uint64_t offset, std::uint64_t size);
 
+// Those that lie within that range.
+std::vector<abi::ImageHole> HolesInImage(int image, std::uint64_t offset, std::uint64_t size);
+
 // Has the node fetch that range, unless some test already has.
 void LoadFromImage(int image, std::uint64_t offset, std::uint64_t size);
 
