@@ -45,6 +45,7 @@ Sample has Count's answers at about a third of its added cost on long flows that
 - That ticks are enough. A short program has some 17,000, so a soak of 2 s of them ran for 74 s. A program's start now costs 1.5 ms.
 - That `rdtsc` is always a reading. ld.so runs it in every program.
 - That the calendar could step for any file that was read and changed again. `sim >log; grep PASS log` would cost a second a round. A cache also asks for the time by name, which `grep` does not.
+- That such a file never needs a step. A script may ask a source's time only after it has changed it. So it gets one after work that was not counted.
 
 ## Where the clock starts
 
