@@ -28,9 +28,9 @@ def text_of(tine, folder, command):
 
 CASES = [
     "splices", "long_copies", "mappings", "given_file", "faults", "signals", "limits", "process_descriptors", "names",
-    "other_libraries", "network",
-    pytest.param("private_mapping", marks=pytest.mark.xfail(strict=True, reason="W3118: it keeps the image's bytes")),
-    pytest.param("socket_options", marks=pytest.mark.xfail(strict=True, reason="W3118: options are only kept")),
+    "other_libraries", "network", "private_mapping", "gaps", "settings",
+    pytest.param("small_buffer", marks=pytest.mark.xfail(strict=True, reason="W3118: a buffer's size is only kept")),
+    pytest.param("resident_pages", marks=pytest.mark.xfail(strict=True, reason="W3118: mincore calls every page resident")),
     pytest.param("netlink", marks=pytest.mark.xfail(strict=True, reason="W3121: there is no netlink")),
     pytest.param("own_code", marks=pytest.mark.xfail(strict=True, reason="W3620: a trap can be read")),
 ]
@@ -79,6 +79,7 @@ def test_the_manual_lists_the_calls_that_give_enosys_and_the_option_of_linux_for
 
 
 @pytest.mark.parametrize(("statement", "words"), [
+    ("setsockopt(socket(1, 1, 0), 1, 16, (int[]){1}, 4)", "set the socket option SO_PASSCRED"),
     ("syscall(430, 0, 0)", "called fsopen"),
     ('asm("mov $17, %cl; shld %cl, %dx, %ax")', "shifted 16 bits by more than 16"),
     ('asm("shrd $17, %dx, %ax")', "depends on the processor"),

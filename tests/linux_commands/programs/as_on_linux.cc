@@ -284,20 +284,66 @@ void Network() {
   SHOW(ioctl(listener, SIOCGIFFLAGS, &first)), SHOW(first.ifr_flags), SHOW(if_nametoindex("lo"));
 }
 
-// These are still unlike Linux.
 void PrivateMappingOfGivenFile() {
   const int file = open("given", O_RDWR);
-  auto* const memory = static_cast<char*>(mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0));
-  SHOW(pwrite(file, "x", 1, 0)), SHOW(memory[0]);
+  auto* const memory = static_cast<char*>(mmap(nullptr, 2 * kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0));
+  memory[kPage + 1] = 'y';
+  SHOW(pwrite(file, "x", 1, 0) + pwrite(file, "x", 1, kPage));
+  SHOW(memory[0]), SHOW(memory[kPage]), SHOW(memory[kPage + 1]);
 }
 
-void SocketOptions() {
-  const int end = socket(AF_INET, SOCK_STREAM, 0);
-  int value = 10'000;
+// No new mapping overlaps an old one, and gaps are used again.
+void Gaps() {
+  std::map<char*, long> held;
+  for (int step = 0; step < 20'000; ++step) {
+    const long size = (1 + Below(8)) * kPage;
+    auto* const start =
+        static_cast<char*>(mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    const auto above = held.lower_bound(start);
+    const bool is_under = above != held.end() && above->first < start + size;
+    if (is_under || (above != held.begin() && std::prev(above)->first + std::prev(above)->second > start)) SHOW(step);
+    mprotect(start, kPage, PROT_NONE);
+    held[start] = size;
+    const auto old = held.lower_bound(start + Below(200) * kPage);
+    if (Below(3) != 0 && old != held.end()) munmap(old->first, old->second), held.erase(old);
+  }
+  SHOW(held.rbegin()->first - held.begin()->first < 20'000 * 3 * kPage);
+}
+
+void Settings() {
+  CatchFaults();
+  auto* const page = static_cast<char*>(mmap(nullptr, kPage, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  for (const int advice : {MADV_DONTFORK, MADV_DOFORK})
+    SHOW(madvise(page, kPage, advice)), InChild([&] { Touch(page, false); });
+  SHOW(syscall(SYS_ioprio_set, 1, 0, 3 << 13)), SHOW(syscall(SYS_ioprio_get, 1, 0)),
+      SHOW(syscall(SYS_ioprio_set, 9, 0, 0));
+  int ends[2], value = 10'000;
   socklen_t size = sizeof value;
-  SHOW(setsockopt(end, SOL_SOCKET, SO_RCVLOWAT, &value, size));
-  SHOW(setsockopt(end, SOL_SOCKET, SO_RCVBUF, &value, size) | getsockopt(end, SOL_SOCKET, SO_RCVBUF, &value, &size));
+  socketpair(AF_UNIX, SOCK_DGRAM, 0, ends);
+  SHOW(setsockopt(ends[0], SOL_SOCKET, SO_RCVBUF, &value, size) |
+       getsockopt(ends[0], SOL_SOCKET, SO_RCVBUF, &value, &size));
   SHOW(value);
+  iovec bytes = {&value, size};
+  const mmsghdr message = {{nullptr, 0, &bytes, 1, nullptr, 0, 0}, 0};
+  SHOW(sendmmsg(ends[0], std::array{message, message, message}.data(), 3, 0));
+  const rlimit stack = {1 << 20, 1 << 20};
+  SHOW(setrlimit(RLIMIT_STACK, &stack));
+  Touch(static_cast<char*>(__builtin_frame_address(0)) - (2 << 20), true);
+}
+
+// These are still unlike Linux.
+void SmallBuffer() {
+  int ends[2];
+  const int least = 1;
+  socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends);
+  SHOW(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &least, sizeof least));
+  SHOW(write(ends[0], std::string(50'000, 'x').data(), 50'000) < 50'000);
+}
+
+void ResidentPages() {
+  unsigned char is_resident = 0;
+  SHOW(mincore(mmap(nullptr, kPage, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), kPage, &is_resident));
+  SHOW(is_resident);
 }
 
 void Netlink() { SHOW(if_nameindex() != nullptr); }
@@ -325,7 +371,10 @@ int main(int /*count*/, char** arguments) {
                                                    {"other_libraries", OtherLibraries},
                                                    {"network", Network},
                                                    {"private_mapping", PrivateMappingOfGivenFile},
-                                                   {"socket_options", SocketOptions},
+                                                   {"gaps", Gaps},
+                                                   {"settings", Settings},
+                                                   {"small_buffer", SmallBuffer},
+                                                   {"resident_pages", ResidentPages},
                                                    {"netlink", Netlink},
                                                    {"own_code", OwnCode}};
   cases.at(arguments[1])();

@@ -26,8 +26,8 @@ bool Continues(const std::pair<const Address, Region>& first, const std::pair<co
   const Region& b = second.second;
   return a.end == second.first && a.protection == b.protection && a.is_shared == b.is_shared &&
          a.may_write == b.may_write && (!a.file || a.was_writable == b.was_writable) &&
-         a.is_past_end == b.is_past_end && a.file == b.file && a.host_file == b.host_file &&
-         (!a.file || a.offset + (a.end - first.first) == b.offset);
+         a.is_past_end == b.is_past_end && a.is_forked == b.is_forked && a.file == b.file &&
+         a.host_file == b.host_file && (!a.file || a.offset + (a.end - first.first) == b.offset);
 }
 
 // The host moves only what is one mapping to it, and may not have merged what we have.
@@ -59,6 +59,7 @@ AddressSpace::AddressSpace(const AddressSpace& parent)
       hidden_flags(parent.hidden_flags),
       forbids_dump(parent.forbids_dump),
       regions_(parent.regions_),
+      spans_(parent.spans_),
       opened_code_(parent.opened_code_),
       has_code_changed_(parent.has_code_changed_),
       seen_code_writes_(parent.seen_code_writes_) {}
@@ -120,6 +121,19 @@ void AddressSpace::Discard(Address begin, Address end) {
   }
   CloseCode(begin, end);
   MustSucceed(HostCall(SYS_madvise, begin, end - begin, MADV_DONTNEED), "free memory");
+}
+
+void AddressSpace::SetForked(Address begin, Address end, bool is_forked) {
+  const auto first = Split(begin);
+  std::for_each(first, Split(end), [&](auto& entry) { entry.second.is_forked = is_forked; });
+  has_unforked |= !is_forked;
+  MergeAround(begin, end);
+}
+
+void AddressSpace::DropUnforked() {
+  for (const auto& [begin, region] : std::map(regions_)) {
+    if (!region.is_forked) Unmap(begin, region.end);
+  }
 }
 
 void AddressSpace::Move(Address from, std::uint64_t size, Address to) {
@@ -200,11 +214,11 @@ bool AddressSpace::IsMapped(Address begin, Address end) const {
 }
 
 Result<Address> AddressSpace::FindRoom(std::uint64_t size, Address bottom, Address top) const {
-  for (auto entry = regions_.lower_bound(top); entry != regions_.begin();) {
-    --entry;
-    if (entry->second.end + size <= top) break;
+  for (auto span = spans_.ends().lower_bound(top); span != spans_.ends().begin();) {
+    const auto [begin, end] = *--span;
+    if (end + size <= top) break;
     // The stack may grow, and has a gap below it.
-    top = entry->second.end == kStackTop ? kStackTop - 2 * kMostStackBytes : std::min(top, entry->first);
+    top = std::min({top, begin, begin < kStackTop && end >= kStackTop ? kStackTop - 2 * kMostStackBytes : top});
   }
   if (top < bottom + size) return Error(ENOMEM);
   return top - size;
@@ -285,6 +299,7 @@ void AddressSpace::Forget(Address begin, Address end) {
   const auto last = Split(end);
   has_code_changed_ |= std::any_of(first, last, [](const auto& entry) { return entry.second.has_run; });
   regions_.erase(first, last);
+  spans_.Fill(begin, end);
 }
 
 void AddressSpace::Insert(Address begin, Region region) {
@@ -292,6 +307,7 @@ void AddressSpace::Insert(Address begin, Region region) {
   region.has_run = false;
   region.was_writable |= (region.protection & PROT_WRITE) != 0;
   regions_.emplace(begin, std::move(region));
+  spans_.Add(begin, end);
   MergeAround(begin, end);
 }
 

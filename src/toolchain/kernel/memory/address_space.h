@@ -30,6 +30,7 @@ struct Region {
   bool may_write = true;      // False for a shared mapping of a file that was opened only to be read.
   bool is_past_end = false;   // Of its file. Any access raises SIGBUS.
   bool was_writable = false;  // So it may differ from its file.
+  bool is_forked = true;      // False after MADV_DONTFORK.
   bool has_run = false;       // The code cache may have some of it.
   InodePointer file;          // Null for private zeros.
   std::uint64_t offset = 0;
@@ -57,6 +58,9 @@ class AddressSpace {
   Result<> Protect(Address begin, Address end, int protection);
   // Private pages go back to zeros, or to their file's bytes.
   void Discard(Address begin, Address end);
+  // Whether a fork's child is to have those pages. The child calls the second.
+  void SetForked(Address begin, Address end, bool is_forked);
+  void DropUnforked();
   // From within one region, to where nothing is mapped.
   void Move(Address from, std::uint64_t size, Address to);
   // For exec, which does the first at once, and the second when it loads the next program.
@@ -100,6 +104,7 @@ class AddressSpace {
   // holds them.
   std::map<Address, std::uint64_t> hidden_flags;
   bool forbids_dump = false;
+  bool has_unforked = false;
   int turn = 0;          // The futex on which its process waits.
   int host_process = 0;  // See abi::command::Space.
 
@@ -114,6 +119,7 @@ class AddressSpace {
   void MergeAround(Address begin, Address end);
 
   std::map<Address, Region> regions_;
+  Holes spans_;  // The holes in free space: each run of regions that touch, so that FindRoom need not visit them all.
   OpenedCode opened_code_;
   bool has_code_changed_ = false;
   std::uint64_t seen_code_writes_ = 0;

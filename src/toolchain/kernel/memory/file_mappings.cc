@@ -1,5 +1,6 @@
 #include "toolchain/kernel/memory/file_mappings.h"
 
+#include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/process/process.h"
 #include "toolchain/kernel/process/turns.h"
 
@@ -15,7 +16,7 @@ std::vector<std::pair<Address, Region>> StaleParts(const AddressSpace& space) {
   for (const auto& [begin, region] : space.regions()) {
     if (region.file.get() != changed_file) continue;
     const std::uint64_t within = end - std::min(end, region.offset);
-    const bool shows_image = region.host_file != abi::command::kSharedFile && !region.was_writable;
+    const bool shows_image = region.host_file != abi::command::kSharedFile;
     if (region.is_past_end ? within > 0 : shows_image) {
       parts.emplace_back(begin, region);
     } else if (!region.is_past_end && within < region.end - begin) {
@@ -25,8 +26,31 @@ std::vector<std::pair<Address, Region>> StaleParts(const AddressSpace& space) {
   return parts;
 }
 
+// Those pages of a private mapping of an image that its process has changed, as far as the file now reaches.
+std::map<Address, std::string> ChangedPages(Address begin, const Region& region) {
+  std::map<Address, std::string> pages;
+  if (region.is_past_end || !region.MayHaveOwnPages() || region.host_file == abi::command::kSharedFile) return pages;
+  std::ignore = ThisSpace().Protect(begin, region.end, PROT_READ);
+  std::string original(kPageBytes, '\0');
+  for (Address at = begin; at < region.end && region.offset + (at - begin) < changed_file->contents.size();
+       at += kPageBytes) {
+    Transfer(SYS_pread64, region.host_file, original.data(), kPageBytes,
+             region.host_start + region.offset + (at - begin));
+    const std::string_view page(reinterpret_cast<const char*>(at), kPageBytes);
+    if (page != original) pages.emplace(at, page);
+  }
+  return pages;
+}
+
 void MapStaleParts() {
-  for (auto& [begin, region] : StaleParts(ThisSpace())) ThisSpace().Map(begin, std::move(region));
+  for (auto& [begin, region] : StaleParts(ThisSpace())) {
+    const std::map<Address, std::string> pages = ChangedPages(begin, region);
+    const int protection = region.protection;
+    if (!pages.empty()) region.protection = PROT_READ | PROT_WRITE;
+    ThisSpace().Map(begin, region);
+    for (const auto& [at, bytes] : pages) bytes.copy(reinterpret_cast<char*>(at), kPageBytes);
+    std::ignore = ThisSpace().Protect(begin, region.end, protection);
+  }
 }
 
 }  // namespace

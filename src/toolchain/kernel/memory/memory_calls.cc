@@ -208,12 +208,14 @@ CallResult Madvise(Address begin, std::uint64_t size, int advice) {
       return 0;
     case MADV_NORMAL ... MADV_WILLNEED:
     case MADV_FREE:  // Linux frees those pages only if it is short of memory.
-    case MADV_DOFORK ... MADV_DODUMP:
+    case MADV_MERGEABLE ... MADV_DODUMP:
     case MADV_COLD:
     case MADV_PAGEOUT:
       TRY(EndOfMappedRange(begin, size));
       return 0;
-    case MADV_DONTFORK:  // It only saves a fork some work, unless the child then expects a fault.
+    case MADV_DONTFORK:
+    case MADV_DOFORK:
+      ThisSpace().SetForked(begin, TRY(EndOfMappedRange(begin, size)), advice == MADV_DOFORK);
       return 0;
     case MADV_REMOVE:
       return PunchHoles(begin, TRY(EndOfMappedRange(begin, size)));

@@ -39,6 +39,7 @@ Thread& AddChildProcess(std::uint64_t flags, User<int> child_id) {
   std::ignore = child_id.StoreUnlessNull(child.id);
   child.space = std::make_shared<AddressSpace>(*parent.space);
   ForkHostProcess(*child.space);
+  if (parent.space->has_unforked) RunInProcessOf(*child.space, [] { ThisSpace().DropUnforked(); });
   if (old) std::ignore = child_id.Store(*old);
   return *child.threads[0];
 }

@@ -6,6 +6,7 @@
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/debug/stops.h"
+#include "toolchain/kernel/memory/file_mappings.h"
 #include "toolchain/kernel/memory/user.h"
 #include "toolchain/kernel/process/signals.h"
 
@@ -200,6 +201,8 @@ void GrowStack() {
   AddressSpace& space = ThisSpace();
   const Address bottom =
       kStackTop - PageStart(std::clamp(ThisProcess().limits[RLIMIT_STACK].rlim_cur, kLeastStackBytes, kMostStackBytes));
+  if (const Address unused = std::min(bottom, PageStart(BottomOfUsedStack())); unused > space.stack_bottom)
+    space.Unmap(std::exchange(space.stack_bottom, unused), unused);
   const Region* const stack = space.Find(space.stack_bottom);
   if (stack == nullptr || !space.IsFree(bottom, space.stack_bottom)) return;
   space.Map(bottom, {.end = space.stack_bottom, .protection = stack->protection});

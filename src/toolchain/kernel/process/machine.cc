@@ -87,6 +87,21 @@ CallResult LeastPriority(int policy) {
 }
 CallResult MostPriority(int policy) { return 99 * TRY(LeastPriority(policy)); }
 
+Result<int*> DiskPriorityOf(int kind, int id) {
+  constexpr int kOfProcess = 1, kOfUser = 3;
+  if (kind < kOfProcess || kind > kOfUser) return Error(EINVAL);
+  return &TRY(FindProcess(kind == kOfUser ? 0 : id))->disk_priority;
+}
+CallResult IoprioGet(int kind, int id) { return *TRY(DiskPriorityOf(kind, id)); }
+CallResult IoprioSet(int kind, int id, unsigned priority) {
+  constexpr unsigned kLevelBits = 13, kRealTime = 1, kBestEffort = 2, kIdle = 3;
+  const unsigned rank = priority >> kLevelBits, level = priority % (1 << kLevelBits);
+  if (rank == kRealTime) return Error(EPERM);
+  if (rank > kIdle || (rank != kIdle && level >= (rank == kBestEffort ? 8 : 1))) return Error(EINVAL);
+  *TRY(DiskPriorityOf(kind, id)) = static_cast<int>(priority);
+  return 0;
+}
+
 }  // namespace
 
 void AddHostCalls(CallTable& table) {
@@ -103,8 +118,8 @@ void AddHostCalls(CallTable& table) {
   table.Add<LeastPriority>(SYS_sched_get_priority_min);
   table.Add<MostPriority>(SYS_sched_get_priority_max);
   table.Add<SchedGetscheduler>(SYS_sched_getscheduler);
-  // These are hints, of no use where nothing waits for a disk.
-  for (const int number : {SYS_ioprio_get, SYS_ioprio_set}) table.Add<Succeed>(number);
+  table.Add<IoprioGet>(SYS_ioprio_get);
+  table.Add<IoprioSet>(SYS_ioprio_set);
 }
 
 }  // namespace tine::kernel

@@ -70,6 +70,7 @@ struct Inherited {
   InodePointer folder;
   std::uint32_t umask = 022;
   int niceness = 0;
+  int disk_priority = 0;  // It is only kept, since nothing waits for a disk.
   std::uint32_t personality = 0;
   std::array<rlimit, RLIM_NLIMITS> limits{};
   std::vector<std::uint8_t> affinity;  // A bit for each processor that it is told of.

@@ -2,7 +2,10 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include "toolchain/kernel/core/ending.h"
+#include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/process/process.h"
 
 namespace tine::kernel {
 namespace {
@@ -22,11 +25,37 @@ constexpr Kept kKept[] = {
     {IPPROTO_TCP, TCP_KEEPINTVL, 75},  {IPPROTO_TCP, TCP_KEEPCNT, 9},     {IPPROTO_TCP, TCP_USER_TIMEOUT, 0},
     {IPPROTO_TCP, TCP_MAXSEG, 32'768}, {IPPROTO_TCP, TCP_DEFER_ACCEPT, 0}};
 
+// These would change what a program receives. It may well ignore an error, so to turn one on fails the test.
+struct Lacking {
+  int level, name, neutral_value;
+  std::string_view label;
+};
+constexpr Lacking kLacking[] = {{SOL_SOCKET, SO_RCVLOWAT, 1, "SO_RCVLOWAT"},
+                                {SOL_SOCKET, SO_PASSCRED, 0, "SO_PASSCRED"},
+                                {SOL_SOCKET, SO_PEEK_OFF, -1, "SO_PEEK_OFF"},
+                                {SOL_SOCKET, SO_TIMESTAMP, 0, "SO_TIMESTAMP"},
+                                {SOL_SOCKET, SO_TIMESTAMPNS, 0, "SO_TIMESTAMPNS"},
+                                {IPPROTO_IP, IP_PKTINFO, 0, "IP_PKTINFO"},
+                                {IPPROTO_IPV6, IPV6_RECVPKTINFO, 0, "IPV6_RECVPKTINFO"}};
+
+const Lacking* FindLacking(int level, int name) {
+  const auto* const found =
+      std::ranges::find_if(kLacking, [&](const Lacking& each) { return each.level == level && each.name == name; });
+  return found != std::end(kLacking) ? found : nullptr;
+}
+
+// Linux doubles what it is asked for, within bounds.
+int SizeOfBuffer(int name, unsigned wanted) {
+  return std::max(2 * static_cast<int>(std::min(wanted, 212'992U)), name == SO_SNDBUF ? 4608 : 2304);
+}
+
 Result<int> FirstValueOf(const Socket& socket, int level, int name) {
   if (socket.family() == AF_UNIX && level != SOL_SOCKET) return Error(EOPNOTSUPP);
   for (const Kept& kept : kKept) {
     if (kept.level == level && kept.name == name) return kept.first_value;
   }
+  if (const Lacking* const lacking = FindLacking(level, name)) return lacking->neutral_value;
+  Warn(Text(ThisProcess().name, " used the socket option ", name, " of level ", level, ", which this kernel lacks"));
   return Error(ENOPROTOOPT);
 }
 
@@ -77,6 +106,10 @@ CallResult SetOption(Socket& socket, int level, int name, Address value, int siz
   std::string bytes = TRY(ValueOf(socket, level, name));
   if (size < std::ssize(bytes)) return Error(EINVAL);
   TRY(CopyFromUser(bytes.data(), value, bytes.size()));
+  const int number = TRY(User<int>{value}.Load());
+  if (const Lacking* const lacking = FindLacking(level, name); lacking != nullptr && number != lacking->neutral_value)
+    FailAsUnsupported(Text("set the socket option ", lacking->label));
+  if (level == SOL_SOCKET && (name == SO_SNDBUF || name == SO_RCVBUF)) bytes = BytesOf(SizeOfBuffer(name, number));
   socket.options[{level, name}] = bytes;
   return 0;
 }

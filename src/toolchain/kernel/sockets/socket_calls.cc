@@ -143,11 +143,19 @@ CallResult Sendmsg(int descriptor, User<msghdr> given, int flags) {
               message.msg_namelen, TRY(FilesToSend(message)));
 }
 
-// It sends one, as it may.
-CallResult Sendmmsg(int descriptor, Address messages, unsigned count, int flags) {
-  if (count == 0) return 0;
-  TRY(User<int>{messages + offsetof(mmsghdr, msg_len)}.Store(TRY(Sendmsg(descriptor, {messages}, flags))));
-  return 1;
+// It waits only for the first, and stops at one that cannot be sent at once.
+CallResult Sendmmsg(int descriptor, User<mmsghdr> messages, unsigned count, int flags) {
+  long sent = 0;
+  for (; sent < std::min<long>(count, UIO_MAXIOV); ++sent) {
+    const Address message = (messages + sent).address;
+    const CallResult bytes = Sendmsg(descriptor, {message}, sent > 0 ? flags | MSG_DONTWAIT : flags);
+    if (!bytes) return sent > 0 ? sent : bytes;
+    ThisCall().done = 0;
+    TRY(User<int>{message + offsetof(mmsghdr, msg_len)}.Store(*bytes));
+    if (static_cast<std::uint64_t>(*bytes) < TRY(BuffersOf(TRY(User<msghdr>{message}.Load()), PROT_READ)).wanted())
+      return sent + 1;
+  }
+  return sent;
 }
 
 CallResult Receive(const Socket::Pointer& socket, Buffers to, int flags, Socket::Envelope& envelope) {
