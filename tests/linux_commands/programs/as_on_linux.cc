@@ -216,6 +216,10 @@ void Limits() {
     SHOW(maps(1 << 29, PROT_READ)), SHOW(maps(1 << 29, PROT_READ));
   });
   InChild([&] {
+    limit(RLIMIT_DATA, RLIM_INFINITY - 1), limit(RLIMIT_AS, RLIM_INFINITY - 1);
+    SHOW(maps(1 << 20, PROT_WRITE));
+  });
+  InChild([&] {
     if (getuid() == 0 && setuid(65534) != 0) return;  // Root has no such limit.
     limit(RLIMIT_NPROC, 1);
     SHOW(fork());
@@ -223,6 +227,7 @@ void Limits() {
 }
 
 void ProcessDescriptors() {
+  SHOW(syscall(SYS_pidfd_send_signal, open("/proc/self", O_RDONLY), 0, nullptr, 0));
   const int child = fork();
   if (child == 0) _exit(pause());
   pollfd ended = {static_cast<int>(syscall(SYS_pidfd_open, child, O_NONBLOCK)), POLLIN, 0};

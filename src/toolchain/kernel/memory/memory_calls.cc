@@ -23,21 +23,23 @@ Result<Address> EndOfRange(Address begin, std::uint64_t size, int error) {
 
 bool IsData(int protection, bool is_shared) { return (protection & PROT_WRITE) != 0 && !is_shared; }
 
-Result<> CheckDataGrowth(std::uint64_t size) {
-  const std::uint64_t limit = ThisProcess().limits[RLIMIT_DATA].rlim_cur;
-  const std::uint64_t stack = kStackTop - ThisSpace().stack_bottom;
-  if (limit != RLIM_INFINITY && limit != 0 && ThisSpace().MappedBytes(/*only_data=*/true) + size > limit + stack)
-    return Error(ENOMEM);
+// Whether `size` more bytes fit under that limit, which does not count `uncounted` of those that are mapped.
+Result<> CheckLimit(int resource, std::uint64_t size, std::uint64_t uncounted) {
+  const std::uint64_t limit = ThisProcess().limits[resource].rlim_cur;
+  if (limit >= kUserEnd || size == 0) return {};
+  if (ThisSpace().MappedBytes(/*only_data=*/resource == RLIMIT_DATA) + size > limit + uncounted) return Error(ENOMEM);
   return {};
 }
 
+Result<> CheckDataGrowth(std::uint64_t size) {
+  if (ThisProcess().limits[RLIMIT_DATA].rlim_cur == 0) return {};  // Linux allows this for Valgrind's sake.
+  return CheckLimit(RLIMIT_DATA, size, kStackTop - ThisSpace().stack_bottom);
+}
+
 Result<> CheckGrowth(std::uint64_t size, bool is_data) {
-  const std::uint64_t limit = ThisProcess().limits[RLIMIT_AS].rlim_cur;
   if (ThisSpace().regions().size() >= kMostRegions) return Error(ENOMEM);
-  if (limit != RLIM_INFINITY && size > 0 &&
-      ThisSpace().MappedBytes() + size > limit + (BottomOfUsedStack() - ThisSpace().stack_bottom)) {
-    return Error(ENOMEM);
-  }
+  if (ThisProcess().limits[RLIMIT_AS].rlim_cur != RLIM_INFINITY)
+    TRY(CheckLimit(RLIMIT_AS, size, BottomOfUsedStack() - ThisSpace().stack_bottom));
   return is_data ? CheckDataGrowth(size) : Result<>();
 }
 
@@ -135,8 +137,7 @@ CallResult Mprotect(Address begin, std::uint64_t size, int protection) {
     begin = ThisSpace().stack_bottom;
   }
   TRY(CheckGrowth(0, /*is_data=*/false));
-  if (const std::uint64_t added = BytesToBecomeData(begin, end); added > 0 && (protection & PROT_WRITE) != 0)
-    TRY(CheckDataGrowth(added));
+  if ((protection & PROT_WRITE) != 0) TRY(CheckDataGrowth(BytesToBecomeData(begin, end)));
   if (size != 0) TRY(ThisSpace().Protect(begin, end, protection & kAllProtections));
   return 0;
 }

@@ -1,5 +1,6 @@
 #include "toolchain/kernel/process/process_descriptor.h"
 
+#include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/file.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/signals.h"
@@ -25,9 +26,17 @@ CallResult PidfdOpen(int id, int flags) {
   return InstallDescriptorOf(AllProcesses()[id], flags);
 }
 
+// Its folder in /proc does as well as its descriptor.
+Result<Process*> ProcessToSignal(int descriptor) {
+  constexpr std::string_view kFolder = "/proc/";
+  const std::string path = TRY(FileOf(descriptor))->inode()->Path();
+  const std::optional<int> id = path.starts_with(kFolder) ? ParseDecimal(path.substr(kFolder.size())) : std::nullopt;
+  return id ? FindProcess(*id) : ProcessOfDescriptor(descriptor);
+}
+
 CallResult PidfdSendSignal(int descriptor, int signal, User<siginfo_t> given, unsigned flags) {
   if (flags != 0) return Error(EINVAL);
-  Process& process = *TRY(ProcessOfDescriptor(descriptor));
+  Process& process = *TRY(ProcessToSignal(descriptor));
   const siginfo_t info = given ? TRY(given.Load()) : SignalFrom(ThisProcess(), signal, SI_USER);
   if (signal < 0 || signal > kLastSignal || info.si_signo != signal) return Error(EINVAL);
   if (!AllProcesses().contains(process.id)) return Error(ESRCH);
