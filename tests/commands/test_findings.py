@@ -2,6 +2,7 @@
 
 import dataclasses
 import fnmatch
+import json
 import random
 
 import pytest
@@ -241,6 +242,17 @@ def test_a_report_shows_the_new_error_that_is_behind_an_old_one(tine, tmp_path):
     assert "1 failed, with a new error: %Error: dma.sv:7: overran" in ran.stderr
     assert [(one["kind"], one["file"], one["line"]) for one in by_name(tine, ran.result["run"])["t"]["findings"]] == [
         ("error", "stdout.log", 1), ("error", "stdout.log", 3)]
+
+
+def test_why_looks_into_that_new_error_and_not_the_old_one(tine, compile_program, tmp_path):
+    old, new = "%Error: uart.sv:12: parity differs\n", "%Error: dma.sv:7: overran\n"
+    runs = []
+    for night, text in enumerate(["fine\n", old, old + "more\n", old + new]):
+        (tmp_path / "text").write_text(text)
+        listed = write_list(tmp_path, {"t": {"args": ["show=text"], "files": {"text": "text"}}})
+        runs.append(tine.run("--night", f"n{night}", "--tests", listed, compile_program(SUBJECT)).result["run"])
+    [answer] = json.loads(tine.check("why", "--night", "n3", "--json"))
+    assert (answer["cause"], answer["last_good"], answer["first_bad"]) == ("inputs", runs[2], runs[3]), answer
 
 
 def test_the_page_of_a_test_has_each_finding_as_text(tine, tmp_path):

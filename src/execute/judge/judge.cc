@@ -111,7 +111,7 @@ class PartJudge {
       const LastWords out = TRY(LastWords::Of(kStdoutLog, files_));
       const LastWords err = TRY(LastWords::Of(kStderrLog, files_));
       if (HasStoppedAtExcusedLine(out)) {
-        ending_ = {.counted = std::max<std::uint64_t>(ending_.counted, 1)};
+        ending_ = {.counted = ending_.counted};
         return {};
       }
       if (IsEndingTold(out, err)) return {};

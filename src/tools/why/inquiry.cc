@@ -97,7 +97,8 @@ class Inquiry {
       if (!saved) continue;
       const std::vector<const TestCase*> tests = (*saved)->CounterpartsOf(failure());
       if (tests.empty() && IsAnswer(history_[place].status)) return GoodRun{place};
-      const auto passed = std::ranges::find(tests, TestVerdict::kPassed, &TestCase::verdict);
+      const auto passed =
+          std::ranges::find_if(tests, [&](const TestCase* test) { return CountsAsPassed(*test, failure()); });
       const auto had_it = [&](const TestCase* test) { return CompareErrors(*test, failure()) != Likeness::kNone; };
       if (passed != tests.end() && std::ranges::none_of(tests, had_it)) return GoodRun{place, **passed};
     }
@@ -272,7 +273,10 @@ Result<Explanation> Explain(RunService& service, RunId run, const std::string& t
     return Fail(ErrorKind::kBadInput, "the test {} of run {} has not failed: its verdict is {}",
                 Quoted(failure.label()), ToString(run), ToString(failure.verdict()));
   }
-  return Inquiry(service, TRY(ListHistoryOrBaselines(service, saved->manifest.Summary())), failure, options).Make();
+  // The question is about the error that the reports show, which may be a new one behind an old one.
+  RunTests asked = {saved->manifest.Summary(), {failure}};
+  if (failure.findings.size() > 1) TRY(MarkNewFailures(service, {&asked, 1}));
+  return Inquiry(service, TRY(ListHistoryOrBaselines(service, asked.run)), asked.tests.front(), options).Make();
 }
 
 }  // namespace tine

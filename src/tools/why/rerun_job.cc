@@ -112,7 +112,7 @@ std::vector<const TestCase*> SavedJob::CounterpartsOf(const TestCase& test) cons
   const bool goes_by_id = test.name.empty() || test.shares_name;
   std::vector<const TestCase*> found;
   for (const TestCase& each : tests) {
-    if (goes_by_id ? each.task == test.task : each.name == test.name || each.section() == test.section())
+    if (goes_by_id ? each.task == test.task : each.name == test.name || each.identity() == test.identity())
       found.insert(each.name == test.name ? found.begin() : found.end(), &each);
   }
   return found;

@@ -11,8 +11,17 @@ namespace tine {
 
 using namespace std::chrono_literals;
 
+bool CountsAsPassed(const TestCase& test, const TestCase& failure) {
+  if (failure.new_error.empty() || (!test.failure && !test.waived)) return test.verdict() == TestVerdict::kPassed;
+  std::set<std::string> older;
+  for (const Finding& finding : failure.findings) older.insert(SignatureOf(finding.Sentence()));
+  older.erase(SignatureOf(failure.new_error));
+  return std::ranges::all_of(FindingsOf(test),
+                             [&](const Finding& finding) { return older.contains(SignatureOf(finding.Sentence())); });
+}
+
 std::string DescribeVerdict(const Trial& trial) {
-  if (trial.passes()) return "passes";
+  if (trial.passes()) return trial.test && trial.test->failure ? "has only its older errors" : "passes";
   if (trial.likeness == Likeness::kAtOtherLine)
     return fmt::format("fails with the same words at another line ({})", trial.error);
   if (trial.fails()) return "fails in the same way";
@@ -152,6 +161,10 @@ Result<> Trials::Judge(Trial& trial, const std::string& said) {
   }
   trial.likeness = CompareErrors(test, failure_);
   if (trial.likeness != Likeness::kNone) trial.verdict = TrialVerdict::kFails;
+  if (failure_.new_error.empty()) return {};
+  const auto is_asked = [&](const Finding& finding) { return finding.Sentence() == failure_.new_error; };
+  if (std::ranges::any_of(test.findings, is_asked)) trial.error = failure_.new_error;
+  if (trial.likeness == Likeness::kNone && CountsAsPassed(test, failure_)) trial.verdict = TrialVerdict::kPasses;
   return {};
 }
 

@@ -19,6 +19,8 @@ struct Variant {
 // Of two first errors, but for their numbers. An assertion moves from build to build, so another line counts too.
 enum class Likeness : std::uint8_t { kNone, kAtOtherLine, kSame };
 Likeness CompareErrors(const TestCase& one, const TestCase& other);
+// Whether it has passed; or, if the question is about a new error behind older ones, has only those.
+bool CountsAsPassed(const TestCase& test, const TestCase& failure);
 
 struct Trial {
   Variant variant;
