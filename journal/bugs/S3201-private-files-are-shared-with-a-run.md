@@ -14,4 +14,4 @@
 
 **Test:** `test_a_run_that_has_a_private_file_is_shared_with_nobody`, in `tests/linux_commands/test_borders_of_files.py`.
 
-**Cost:** One stray file of mode 600, such as an editor's, keeps a night from its group until it is moved. Users with a umask of 077 share no runs. An image file does not tell a closed folder that was packed from one that is only on the way, so there only files' own permissions count.
+**Cost:** One stray file of mode 600, such as an editor's, keeps a night from its group until it is moved. Users with a umask of 077 share no runs. An image that 0.7.0 made does not say which of its closed folders were packed, so there only files' own permissions count.

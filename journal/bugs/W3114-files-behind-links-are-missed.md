@@ -24,4 +24,6 @@
 
 **Test:** `tests/linux_commands/test_generated_trees.py` compares random trees with Linux. `tests/linux_commands/test_borders_of_files.py` has each case.
 
-**Cost:** COSTS A link to a large folder that no test uses now makes each submission pack it, or refuses the job. A path through a link that is neither in `$PWD` nor on the way to anything named is still absent, like any file outside the images.
+**Cost:** Processor time of `tine run --out`, in three alternate runs on a crowded host, beside 0.7.0 and with the other fixes of 0.8.0: 200 small commands took 2.07 to 2.08 s, for 2.08 to 2.10. Twenty in a folder of 20,000 files and
+20 links took 0.66 to 0.75 s, for 0.57 to 0.63, since each now looks for links. One that wrote 5,000 files took 0.57 to 1.14 s, for 0.56 to 1.13.
+A link to a large folder that no test uses now makes each submission pack it, or refuses the job. A path through a link that is neither in `$PWD` nor on the way to anything named is still absent, like any file outside the images.

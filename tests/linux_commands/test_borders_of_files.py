@@ -14,6 +14,11 @@ from harness.processes import wait_until
 from harness.users import add_user
 
 TOOL = Path(__file__).parent / "programs/tree_tool.cc"
+COPY = """#include <cstdlib>
+#include <fstream>
+#include <iostream>
+int main() { std::ofstream(std::getenv("NAME")) << std::cin.rdbuf(); }
+"""
 ERROR = "echo 'ERROR: tb.v:1: wrong'"
 
 
@@ -70,6 +75,14 @@ def test_out_spares_what_came_through_a_pipe_and_no_other_file_with_an_inputs_by
     assert (out / "t/piped").exists() and not (out / "t/stale").exists()
 
 
+def test_out_spares_what_was_the_runs_stdin(tine, tmp_path, compile_program):
+    program = compile_program(put(tmp_path / "copy.cc", COPY))
+    for name in ("first", "second", "third"):
+        listed = ["--name", "job", "--out", tmp_path / "out", "--env", f"NAME={name}", program]
+        tine.check("run", *listed, stdin=b"other" if name == "third" else b"seed")
+        assert (tmp_path / "out/first").exists() == (name != "third")
+
+
 def piped_to_nine(data):
     read_end, write_end = os.pipe()
     os.write(write_end, data)
@@ -95,7 +108,7 @@ def test_a_run_that_has_a_private_file_is_shared_with_nobody(start_cluster, tmp_
         ran = alice.run("--tests", listed, *flags)
         assert ran.code == 0, ran
         can_read = bob("logs", ran.result["run"], "--task", "t").code == 0
-        assert can_read == ("/secret" not in ran.stderr), ran
+        assert can_read == ("only you may read" not in ran.stderr), ran
         return can_read
 
     secret = put(tmp_path / "far/secret", mode=0o600)
@@ -105,7 +118,8 @@ def test_a_run_that_has_a_private_file_is_shared_with_nobody(start_cluster, tmp_
     (tmp_path / "linked/list").mkdir(parents=True)
     (tmp_path / "linked/list/near").symlink_to(secret)
     alice("image", "-o", tmp_path / "far.img", secret.parent)
-    assert (tmp_path / "far.img").exists() and is_shared("open")
+    alice("image", "-o", tmp_path / "closed.img", tmp_path / "closed")
+    assert is_shared("open") and not is_shared("keys", image=[tools(), "../../closed.img"])
     assert not any([is_shared("beside"), is_shared("closed"), is_shared("linked"), is_shared("input", "--input", secret.parent),
                     is_shared("files", files={"far": "../../far"}), is_shared("image", image=[tools(), "../../far.img"])])
 
@@ -201,7 +215,8 @@ def test_an_image_that_is_killed_leaves_nothing(tine, folder, tmp_path):
 
 
 @pytest.mark.xfail(strict=True, reason="W3600: hard links and named pipes do not cross from the host or between steps")
-@pytest.mark.parametrize("steps", [{"command": "echo new >first; [ $(cat second) = new ]"}, {"before": "mkfifo pipe", "after": "[ -p pipe ]"}])
+@pytest.mark.parametrize("steps", [{"command": "echo new >first; [ $(cat second) = new ]"},
+                                   {"before": "mkfifo pipe", "after": "[ -p pipe ]"}])
 def test_hard_links_and_named_pipes_are_kept(steps, tine, folder, compile_program):
     (folder / "second").hardlink_to(put(folder / "first"))
     assert run(tine, folder, {"t": steps}, *([] if "command" in steps else [compile_program(SUBJECT)])).code == 0

@@ -66,8 +66,9 @@ def draw_orders(draw, files, folders):
         fresh = os.path.normpath(f"{draw.choice([*folders, '.', '.'])}/{draw.choice(FRESH)}")
         file = draw.choice([draw.choice(files), fresh])
         either = draw.choice([file, file, draw.choice(folders)])
-        return draw.choice([f"write={file},{draw.randrange(99)}", f"write={fresh},{draw.randrange(99)}", f"poke={file},{draw.randrange(50)}",
-                            f"resize={file},{draw.randrange(300_000)}", f"chmod={either},{draw.choice(MODES)}", f"touch={either}",
+        return draw.choice([f"write={file},{draw.randrange(99)}", f"write={fresh},{draw.randrange(99)}",
+                            f"poke={file},{draw.randrange(50)}", f"resize={file},{draw.randrange(300_000)}",
+                            f"chmod={either},{draw.choice(MODES)}", f"touch={either}",
                             f"date={either},{draw.randrange(10**8, 10**9)}", f"remove={file}", f"chmod={fresh},{draw.choice(MODES)}"])
 
     return ["show", *(order() for _ in range(draw.randrange(1, 10))), "show"]

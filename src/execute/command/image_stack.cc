@@ -98,6 +98,13 @@ std::optional<fs::path> FindPrivateFile(ByteView image) {
     const abi::ImageEntry entry = index.Entry(number);
     if (S_ISREG(entry.mode) && entry.size > 0 && (entry.mode & (S_IRGRP | S_IROTH)) == 0) return index.PathOf(number);
   }
+  // Only the root's mode tells a closed folder that was packed from one that is on the way to what was.
+  const auto is_closed = [&](std::uint64_t number) {
+    return S_ISDIR(index.Entry(number).mode) && (index.Entry(number).mode & (S_IXGRP | S_IXOTH)) == 0;
+  };
+  for (std::uint64_t number = index.count(); is_closed(0) && number-- > 0;) {
+    if (is_closed(number)) return index.PathOf(number);
+  }
   return std::nullopt;
 }
 

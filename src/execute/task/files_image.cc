@@ -168,9 +168,9 @@ std::map<std::string_view, FileTraits> TraitsIn(std::string_view names) {
     if (name.kind == kGone) traits.erase(name.path);
     if (name.kind == kMode) traits[name.path].mode = S_IFREG | name.mode();
     if (name.kind != kHole) return;
-    const char* const last = name.target.data() + name.target.size();
+    const char* const last = name.target.end();
     std::uint64_t begin = 0;
-    const char* const space = std::from_chars(name.target.data(), last, begin).ptr;
+    const char* const space = std::from_chars(name.target.begin(), last, begin).ptr;
     if (space != last) std::from_chars(space + 1, last, traits[name.path].holes[begin]);
   });
   return traits;

@@ -161,8 +161,7 @@ Result<std::optional<FileRef>> ListImages::PackLinked(std::span<const Image* con
   return TRY(Write(tree, *first, add_file)).file;
 }
 
-Result<ListImages::Image> ListImages::Write(const HostTree& tree, const fs::path& shown,
-                                            const AddListedFile& add_file) {
+Result<ListImages::Image> ListImages::Write(HostTree& tree, const fs::path& shown, const AddListedFile& add_file) {
   ImageLayout layout = TRY(tree.LayOut());
   if (layout.image_bytes > kMostPackedBytes) {
     return Fail(ErrorKind::kBadInput,

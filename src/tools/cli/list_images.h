@@ -45,7 +45,7 @@ class ListImages {
   Result<const Image*> AddOne(const std::filesystem::path& path, bool is_lists, const AddListedFile& add_file);
   Result<Image> Pack(const std::filesystem::path& folder, bool is_lists, const AddListedFile& add_file);
   Result<std::optional<FileRef>> PackLinked(std::span<const Image* const> images, const AddListedFile& add_file);
-  Result<Image> Write(const HostTree& tree, const std::filesystem::path& shown, const AddListedFile& add_file);
+  Result<Image> Write(HostTree& tree, const std::filesystem::path& shown, const AddListedFile& add_file);
 
   const std::vector<std::filesystem::path> destinations_;
   std::map<std::filesystem::path, Image> added_;

@@ -10,6 +10,7 @@
 #include "data/store/memory_blobs.h"
 #include "execute/task/coverage_sum.h"
 #include "execute/task/test_list.h"
+#include "runs/run/given_log.h"
 #include "tools/cli/folder_coverage.h"
 #include "tools/cli/provenance.h"
 #include "tools/cli/receipt.h"
@@ -49,6 +50,18 @@ Hash JobHashOf(const RunSpec& spec, const JobSpec& job) {
 
 // A test's folder, or a file that is in none.
 std::string_view PlaceOf(std::string_view name) { return name.substr(0, name.find('/')); }
+
+// All that the run's root read from its stdin.
+Result<FileRef> StdinOf(const Manifest& manifest, BlobSource& blobs) {
+  const GivenLog log = TRY(GivenLog::Load(blobs, manifest.input_log));
+  HashingSink sink;
+  FileWriter read(sink);
+  for (GivenLog::Chain chain = log.ChainOf(TaskId::Root()); const std::optional<LogEntry> entry = chain.Next();) {
+    if (entry->request.kind == LogRequest::Kind::kReadStdin && entry->value.bytes)
+      TRY(read.Append(*entry->value.bytes));
+  }
+  return std::move(read).Finish();
+}
 
 bool IsSum(const Output& output) { return output.name == kCoverageSumName; }
 
@@ -153,6 +166,8 @@ class OutFolder {
     const TestList list = job_.tests ? TRY(ReadTestList(manifest_.spec.job, blobs)) : TestList();
     for (const ListedTest& test : list.tests) own_places_.insert(test.name);
     if (job_.tests) own_places_.insert(kCoverageSumName);
+    // Results can be fetched even if the log has been lost.
+    if (const auto read = manifest_.spec.attended ? StdinOf(manifest_, blobs) : FileRef()) stdin_ = *read;
     for (Receipt::Delivery& earlier : receipt_.deliveries) TRY(RemoveStaleFiles(earlier));
     if (job_.tests) TRY(PlanSum(outputs));
     receipt_.Forget([](const Receipt::File& file) { return file.name.empty(); });
@@ -216,6 +231,7 @@ class OutFolder {
     const fs::path path = folder_ / file.name;
     // The user may have moved a file or its folder to keep it, and left a link.
     if (HasLink(file.name) || IsSource(manifest_.spec.provenance, path, file.contents)) return false;
+    if (stdin_.size > 0 && file.contents == stdin_) return false;
     fs::path name = std::exchange(file.name, {});
     if (const Result<LocalFile> local = LocalFile::Open(path); !local || local->ref() != file.contents) return false;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) {
@@ -281,6 +297,7 @@ class OutFolder {
   std::unordered_set<std::string> own_places_;  // Where no other run's file may stay.
   std::optional<ReceiptLock> lock_;
   Receipt receipt_;
+  FileRef stdin_;
   std::set<fs::path> to_mention_;
   bool has_removed_sum_ = false;
   bool needs_sum_ = false;

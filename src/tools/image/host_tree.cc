@@ -210,6 +210,11 @@ Result<> HostTree::AddEntries(const fs::path& real, ImageNode& folder, const Lea
   return error ? CannotPack(real, error) : Result<>();
 }
 
+Result<ImageLayout> HostTree::LayOut() {
+  if (private_file_) root_.mode = S_IFDIR | S_IRWXU;
+  return ImageLayout::Of(root_);
+}
+
 Result<> HostTree::Write(const ImageLayout& layout, const std::function<Result<>(ByteView)>& write) const {
   TRY(write(layout.index));
   std::uint64_t written = layout.index.size();

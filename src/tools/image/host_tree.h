@@ -41,7 +41,8 @@ class HostTree {
   // If any was left out because this user may not read it.
   std::optional<std::string> DescribeUnreadable() const;
 
-  Result<ImageLayout> LayOut() const { return ImageLayout::Of(root_); }
+  // If it has a private file, its root has mode 700. No test sees that.
+  Result<ImageLayout> LayOut();
   // Gives `write` the whole image, in order. kBadInput if a file has changed since it was added.
   Result<> Write(const ImageLayout& layout, const std::function<Result<>(ByteView)>& write) const;
 
