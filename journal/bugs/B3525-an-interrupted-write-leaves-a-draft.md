@@ -1,6 +1,6 @@
 # B3525: an interrupted backup or image leaves a hidden file of its size
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester of backups, and one of a newcomer's use
 
@@ -10,6 +10,10 @@
 
 **Fix:** A draft has no name until it is complete, on file systems that allow that. `tine image` also removes the earlier drafts of its file.
 
-**Test:** `test_an_image_that_is_killed_leaves_nothing`, in `tests/linux_commands/test_borders_of_files.py`.
+**Test:** `test_an_image_that_is_killed_leaves_nothing`, in `tests/linux_commands/test_borders_of_files.py`. For what is left, `test_a_backup_removes_the_drafts_of_an_interrupted_one` there is expected to fail.
 
-**Cost:** One more call for each file. A backup that is killed as it syncs a complete file, or that is on NFS, can still leave a draft.
+**Cost:** One more sync for each report, image or export.
+
+**Breaks:** P123.
+
+**Known issue:** On a file system with no nameless files, such as NFS, an interrupted `export --all` leaves hidden `.tine-*` drafts in the backup; delete them while no export runs.

@@ -235,3 +235,11 @@ def test_delivered_files_keep_the_order_of_their_times(tine, folder, tmp_path):
     listed = write_list(folder, {"t": {"command": "echo >z; ls -R /usr >/dev/null; echo >a"}}, image=tools())
     tine.check("run", "--tests", listed, "--out", tmp_path / "out")
     assert (tmp_path / "out/t/z").stat().st_mtime_ns < (tmp_path / "out/t/a").stat().st_mtime_ns
+
+
+@pytest.mark.xfail(strict=True, reason="B3525: a backup never removes drafts, which have names on NFS")
+def test_a_backup_removes_the_drafts_of_an_interrupted_one(tine, folder, tmp_path):
+    run(tine, folder, {"t": {"command": "true"}})
+    draft = put(tmp_path / "backup/.tine-0123456789abcdef")
+    tine.check("export", "--all", draft.parent)
+    assert not draft.exists()

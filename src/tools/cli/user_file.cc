@@ -105,9 +105,12 @@ Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
     TRY(Fill(is_nameless ? nameless : draft, path, fill));
     if (is_nameless) CopyOwnerAndMode(*target, file);
     sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // So that many files share the wait for the disk.
-    if (is_nameless) TRY(NameFile(file, draft));
-    if (sync) TRY(Sync(draft));
-    if (rename(draft.c_str(), target->c_str()) == 0) return {};
+    if (sync && fsync(file.get()) != 0 && errno != EINVAL) return FailWithErrno("cannot write " + path.native());
+    const bool is_in_place = is_nameless && NameFile(file, *target);
+    if (is_nameless && !is_in_place) TRY(NameFile(file, draft));
+    // Its count of links has changed since it was synced.
+    if (is_in_place || rename(draft.c_str(), target->c_str()) == 0)
+      return sync && is_nameless ? Sync(*target) : Result<>();
     return FailWithErrno("cannot write " + path.native());
   }();
   if (!written) unlink(draft.c_str());
