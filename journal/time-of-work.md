@@ -36,6 +36,8 @@ The cost is processor time as a multiple of native, by `make bench-commands`. It
 | Perl, which dates its log | 4.4 | 0.96 (0) | 1.40 (1015) | 1.00 to 1.07 (0) | 1.15 to 1.28 (431) |
 | PicoRV32's `make test`, one round | 22.9 | 1.01 (1) | not run | not run | 1.03 (125) |
 
+One rule came after this table: a file that was read and is written again has the next 0.1 s counted. That took the 100 short simulations to 4.10 (150), in one round, and left the counts of the Python, gcc and short cocotb flows as they were.
+
 Sample has Count's answers at about a third of its added cost on long flows that log, and at half for a build. It gains nothing on tests of a few seconds, which are mostly counted. Its price is [W3591](bugs/W3591-an-unusual-lap-is-mistimed.md).
 
 ## Wrong guesses

@@ -13,4 +13,4 @@ See [the decision](../time-of-work.md).
 
 **Test:** `tests/linux_commands/test_clock.py`. `test_work_that_only_computes_is_timed_as_if_every_tick_were_counted` compares random laps with a run that has `max_ticks`.
 
-**Cost:** The decision has the table. Long simulations take up to a quarter more processor time, and tests of a few seconds that are made of short programs about half more.
+**Cost:** The decision has the table. Long simulations take up to a quarter more processor time, and tests of a few seconds that are made of short programs from half more to twice as much.

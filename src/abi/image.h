@@ -29,7 +29,7 @@ struct ImageHeader {
   std::uint32_t entry_count = 0;  // At least 1.
   std::uint64_t text_bytes = 0;
   std::uint64_t image_bytes = 0;     // The size of the whole file, which is a multiple of kImagePageBytes.
-  std::uint64_t newest_time_ns = 0;  // The greatest `time_ns` of any entry. A test's clock starts after it.
+  std::uint64_t newest_time_ns = 0;  // The greatest `time_ns` of any entry.
 };
 
 // An entry of this mode removes what earlier images have of its name. Only a node makes those, for a test's `after`.

@@ -30,7 +30,7 @@ struct CommandSpec {
   std::vector<std::string> arguments;    // If the first has no slash, it is looked for on the environment's PATH.
   std::vector<std::string> environment;  // Each is NAME=VALUE. The kernel adds none.
   std::string folder;                    // Where it starts: an absolute path, which is made if no image has it.
-  std::uint64_t seed = 0;                // For the threads' slices, and the time at which the clock starts.
+  std::uint64_t seed = 0;                // For the threads' slices, the clock's start and the entropy.
   std::uint64_t cpus = 1;                // From 1 to abi::command::kMostCpus.
   std::optional<std::uint64_t> max_ticks;
   // Of the files under `folder` that it made or changed, only those are delivered whose names there match one of these,
@@ -116,7 +116,7 @@ class CommandHost {
   // For CommandSpec::images[image]. See ImageMemory::Reader.
   virtual Result<> ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) = 0;
 
-  // Called once. All that the command draws, by getrandom, /dev/urandom or `rdrand`, is made from this.
+  // Called once. Kernels up to 0.7.0 make the command's entropy from this, and later ones from its seed.
   virtual std::array<std::uint8_t, 32> DrawEntropy() = 0;
 
   // In the order of writing, and cut into the same pieces on every run. There is no limit but the caller's.
