@@ -11,6 +11,7 @@ from harness.browser import Browser, start_dashboard
 from harness.build import BUILD
 from harness.command import TIMEOUT_S
 from harness.listed import SUBJECT, verdicts, write_list
+from harness.open_bugs import BrokenPromise, promise
 from harness.processes import wait_until
 
 WRONG_SUM = ["say=%Error: tb.sv:29: wrong sum"]
@@ -181,3 +182,13 @@ def test_text_has_no_escapes_and_no_half_letters_and_commands_find_their_home(ti
     browser.open(f"{address}#run/{run}")
     browser.find("#tests")
     assert paste_all(browser, tine.new_folder()) == {"debug", "profile"}
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3128: a run's steps and timeline know nothing of waivers")
+def test_a_waived_test_is_nowhere_shown_as_failed(tine, compile_program, browser, tmp_path):
+    tests = write_list(tmp_path, FAILING, waive=[{"test": "*", "error": "wrong sum", "reason": "BUG-1"}])
+    run = tine.run("--tests", tests, compile_program(SUBJECT)).result["run"]
+    assert set(verdicts(tine, run).values()) == {"waived"}
+    browser.open(f"{start_dashboard(tine)[1]}#run/{run}")
+    steps = browser.await_text("#steps table", "0.3")
+    promise("failed" not in steps, steps)

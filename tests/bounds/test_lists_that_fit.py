@@ -1,0 +1,72 @@
+"""A list whose tests each fit the node gets its answer."""
+
+import random
+
+import pytest
+
+from harness.images import image_of
+from harness.listed import SUBJECT, verdicts, write_list
+from harness.open_bugs import BrokenPromise, promise
+from harness.processes import wait_until
+
+SHARING = """$table = "a"; $table x= 50 << 20;
+for (1 .. 8) { fork or do { for (1 .. 5e6) {} exit } }
+1 while wait > 0;
+"""
+
+# As SystemC makes its threads' stacks: mmap, and mprotect for a guard page.
+STACKS = "for (1 .. 30000) { $stack = syscall(9, 0, 65536, 3, 34, -1, 0); syscall(10, $stack, 4096, 0) == 0 or die }"
+
+
+def promise_no_abort(outcome, cause):
+    promise(outcome.result["status"] != "aborted" or cause not in outcome.result["reason"], outcome.result)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3301: each cancelled test's last text stays in the lead's memory")
+def test_hung_tests_can_be_cancelled_one_by_one(tine, compile_program, tmp_path):
+    hung = {f"hung{number:02}": ["flood=5", f"spin={1 << 60}"] for number in range(16)}
+    run = tine.submit("--slots", 1, "--memory", "64M", "--tests", write_list(tmp_path, hung | {"sound": []}), compile_program(SUBJECT))
+    try:
+        for name in hung:
+            wait_until(lambda: verdicts(tine, run).get(name, "waiting") != "waiting", f"{name} has its turn")
+            wait_until(lambda: len(tine("logs", run, "--task", name).stdout) >= 5 << 20 or verdicts(tine, run)[name] != "running", "it hangs")
+            tine("cancel", run, "--task", name)
+        promise_no_abort(tine.wait(run), "64 MiB")
+        assert verdicts(tine, run)["sound"] == "passed"
+    finally:
+        tine("cancel", run)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3302: what tests have read of an image is never dropped")
+def test_tests_that_each_read_another_file_of_the_lists_folder(tine, tmp_path):
+    (folder := tmp_path / "list").mkdir()
+    for number in range(16):
+        (folder / f"vectors{number}").write_bytes(random.Random(number).randbytes(8 << 20))
+    tests = write_list(folder, {f"t{number}": {"command": f"cksum vectors{number}"} for number in range(16)}, image=str(image_of("cksum")))
+    outcome = tine.run("--slots", 1, "--memory", "128M", "--tests", tests)
+    assert "passed" in verdicts(tine, outcome.result["run"]).values(), outcome
+    promise_no_abort(outcome, "128 MiB")
+    assert outcome.code == 0, outcome
+
+
+def run_perl(tine, folder, script, *flags, **keys):
+    folder.mkdir()
+    (folder / "script.pl").write_text(script)
+    return tine.run("--slots", 1, *flags, "--tests", write_list(folder, {"t": {"command": "perl script.pl"}}, image=str(image_of("perl")), **keys))
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3303: pages that forked processes share are charged once for each")
+def test_a_command_is_charged_once_for_what_its_processes_share(tine, tmp_path):
+    alone = run_perl(tine, tmp_path / "alone", SHARING.replace("1 .. 8", "1 .. 1"), "--memory", "256M")
+    assert alone.code == 0, alone
+    outcome = run_perl(tine, tmp_path / "eight", SHARING, "--memory", "256M")
+    promise_no_abort(outcome, "256 MiB")
+    assert outcome.code == 0, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3306: each mmap walks all of a command's mappings")
+def test_a_command_can_make_many_stacks(tine, tmp_path):
+    outcome = run_perl(tine, tmp_path / "list", STACKS, timeout=2)
+    verdict = verdicts(tine, outcome.result["run"])["t"]
+    promise(verdict != "timeout", outcome)
+    assert verdict == "passed", outcome

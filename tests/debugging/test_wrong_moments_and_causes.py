@@ -1,0 +1,93 @@
+"""The debuggers name the right cycle, signal and writer."""
+
+import json
+import re
+import subprocess
+
+import pytest
+
+from harness.debugger import gdb, start_gdb
+from harness.listed import write_list
+from harness.looking import SavedTest
+from harness.open_bugs import BrokenPromise, promise
+from harness.verilated import verilate_text
+
+FAST_CLOCK = """`timescale 1ns/1ps
+module tb;
+  logic clk = 0; always #0.2 clk = ~clk;
+  int count = 0;
+  always @(posedge clk) count <= count + 1;
+  always @(negedge clk) if (count == 1001) $fatal(1, "the count is %0d", count);
+endmodule
+"""
+
+CHECKED_AT_THE_EDGE = """module dut(input clk, output logic [7:0] count, output logic [15:0] total);
+  always @(posedge clk) count <= count + 1;
+  always @(posedge clk) total <= total + 16'(count);
+endmodule
+module tb;
+  logic clk = 0; always #5 clk = ~clk;
+  logic [7:0] count; logic [15:0] total;
+  dut dut(.*);
+  always @(posedge clk) if (count > `LIMIT) $fatal(1, "the count is too high");
+  initial begin #1000 $display("total %0d", total); $finish; end
+endmodule
+"""
+
+STORES_BESIDE_JOINS = """#include <tine/tine.h>
+int x;
+int main() {
+  x = 1;
+  tine::fork([] { x = 2; }).join();
+  x = 3;
+  tine::fork([] { x = 4; }).join();
+}
+"""
+
+CHILD_THAT_FREES = """#include <tine/tine.h>
+#include <map>
+std::map<int, int> table;
+long cleared;
+int main() {
+  for (int i = 0; i < 20'000; ++i) table[i] = i;
+  tine::fork([] { cleared = table.size(), table.clear(); }).join();
+  return cleared == 0;
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3122: the end is found from the time that was printed, which is rounded")
+def test_the_end_is_at_a_fatal_whose_printed_time_is_rounded(tine):
+    test = SavedTest(tine, verilate_text({"tb.sv": FAST_CLOCK}))
+    assert "the count is 1001" in test.check("logs")
+    count = test.peek(None, "tb.count")
+    promise(count == 1001, count)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3123: a sample from within an evaluation is compared with one from after it")
+def test_why_blames_no_register_if_only_a_checks_limit_changed(tine, tmp_path):
+    tests = write_list(tmp_path, {"count": []})
+    for limit, code in ((200, 0), (20, 1)):
+        night = tine.run("--name", "counter", "--tests", tests, verilate_text({"tb.sv": CHECKED_AT_THE_EDGE}, f"-DLIMIT={limit}"))
+        assert night.code == code, night
+    answer = json.loads(tine.check("why", night.result["run"], "--task", "count", "--json"))
+    promise(not answer.get("signals"), answer.get("signals"))
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3124: a reverse watchpoint passes over the join at which gdb was opened")
+def test_a_reverse_watchpoint_from_a_step_stops_at_that_join(tine, compile_program):
+    run = tine.run(compile_program(STORES_BESIDE_JOINS, "-O0", "-g")).result["run"]
+    said = gdb(tine, run, 2, "print x", "watch x", "reverse-continue", "print x")
+    after, before = re.findall(r"^\$\d+ = (\d+)$", said, re.MULTILINE)
+    assert after == "4", said
+    promise(before == "3", said)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3305: gdb leaves an inlined join by single steps, which takes hours")
+def test_gdb_opens_a_step_of_an_optimised_program(tine, compile_program):
+    debugging = start_gdb(tine, tine.run(compile_program(CHILD_THAT_FREES)).result["run"], 1, "print cleared")
+    try:
+        debugging.process.wait(15)  # It takes a second if the program is not optimised.
+    except subprocess.TimeoutExpired:
+        promise(False, "gdb has not opened the step")
+    assert "= 20000" in debugging.wait().stdout
