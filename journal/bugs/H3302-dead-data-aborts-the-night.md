@@ -16,7 +16,7 @@
 - A command left a sparse file of 100 GiB. It was given up for memory, after 29 s.
 
 **Cause:** (from reading the code) Only a command's removed files are retired, and not a bench's or a step's. Nothing retires what `PackSaver` has saved. `ImageMemory` never drops a chunk. The end of a test goes by each file's length, holes and all.
-Chunks that were overwritten, and blocks that two tasks made, stay too: see [H501](H501-undelivered-files-fill-the-disk.md).
+Chunks that were overwritten, and blocks that two tasks made, stay too: see [H501](H501-undelivered-long-files-fill-the-disk.md).
 
 **Fix:** none has been tried. When a test ends, free its scratch and deleted files, and whatever is safe in packs. Let an image's unused chunks go.
 

@@ -15,4 +15,4 @@ One whose link dropped large packets held a job for 25 s or more, joined again, 
 
 **Fix:** none has been tried. Judge transient nodes as standing ones are.
 
-**Test:** `tests/progress/test_half_working_transient_nodes.py`, for the closed port. It is a race, so its mark is not strict.
+**Test:** `tests/progress/test_half_working_transient_nodes.py`, for the large packets. It is a race, so its mark is not strict.

@@ -70,3 +70,22 @@ def test_a_command_can_make_many_stacks(tine, tmp_path):
     verdict = verdicts(tine, outcome.result["run"])["t"]
     promise(verdict != "timeout", outcome)
     assert verdict == "passed", outcome
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H620: a test that is given up ends its run as aborted")
+def test_a_test_that_fits_nowhere_ends_alone(tine, tmp_path):
+    tests = {"large": {"command": """perl -e '$x = "a"; $x x= 300 << 20; for (1 .. 1e8) {}'"""}, "sound": {"command": "true"}}
+    outcome = tine.run("--slots", 1, "--memory", "128M", "--tests", write_list(tmp_path, tests, image=str(image_of("perl"))))
+    assert verdicts(tine, outcome.result["run"])["sound"] == "passed", outcome
+    promise_no_abort(outcome, "test large was given up")
+    assert outcome.code == 1 and outcome.result["output_hash"], outcome
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3631: a list has no limit by default")
+def test_one_hung_seed_does_not_hold_a_job_whose_tests_took_no_time_before(tine, compile_program, tmp_path):
+    program = compile_program(SUBJECT)
+    for _ in range(3):
+        tine.check("run", "--name", "night", "--tests", write_list(tmp_path, {"t": ["spin=1"]}), program)
+    outcome = tine.run("--name", "night", "--timeout", 5, "--tests", write_list(tmp_path, {"t": [f"spin={1 << 60}"]}), program)
+    promise_no_abort(outcome, "--timeout")
+    assert verdicts(tine, outcome.result["run"]) == {"t": "timeout"}

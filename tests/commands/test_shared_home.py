@@ -8,6 +8,8 @@ import pytest
 from harness.command import Tine
 from harness.examples import EXAMPLES
 from harness.file_server import serve
+from harness.listed import SUBJECT, write_list
+from harness.open_bugs import BrokenPromise, promise
 from harness.tools import write_script
 
 HOSTS = ["login1", "login2", "farm7"]
@@ -70,3 +72,12 @@ def test_the_advice_brings_another_hosts_run_here(hosts, tmp_path):
 def test_on_a_local_disk_the_home_is_the_usual_folder_itself(tine, tmp_path):
     run_on(tine, env={"TINE_HOME": "", "XDG_DATA_HOME": str(tmp_path)})
     assert (tmp_path / "tine/vault").is_dir() and not (tmp_path / "tine/hosts").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="B921: each host knows only its own runs")
+def test_a_jobs_history_has_the_nights_of_every_host(hosts, compile_program, tmp_path):
+    tests = write_list(tmp_path, {"t": []})
+    runs = [hosts[name].run("--name", "job", "--tests", tests, compile_program(SUBJECT)).result["run"] for name in HOSTS[:2]]
+    history = hosts[HOSTS[1]].check("history", "job", "--json")
+    assert runs[1] in history
+    promise(runs[0] in history, history)

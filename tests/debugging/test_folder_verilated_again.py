@@ -8,6 +8,7 @@ import pytest
 
 from harness.build import COMPILER
 from harness.looking import SavedTest
+from harness.open_bugs import BrokenPromise, promise
 from harness.verilated import VERILATOR
 
 DESIGN = """
@@ -77,9 +78,11 @@ endmodule
 """
 
 
-def test_a_configuration_with_the_very_same_cxx_gives_its_own_bounds(tine, tmp_path):
-    """A limit: the earlier archive is just what the later configuration would have given."""
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W222: the bounds are read from the folder at the link")
+def test_a_configuration_with_the_very_same_cxx_lends_no_bounds(tine, tmp_path):
     archive = build_archive(tmp_path, SHIFTER)
     first = link(tine, tmp_path, archive).peek(None, "tb.mem[9]")
     verilate(tmp_path, "-GBASE=4")
-    assert link(tine, tmp_path, archive).peek(None, "tb.mem[5]") == first
+    outside = link(tine, tmp_path, archive)("peek", "--end", "tb.mem[5]")
+    promise(outside.code != 0 or int(outside.stdout, 0) != first, outside)
+    assert outside.code == 2, outside

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness.looking import SavedTest
+from harness.open_bugs import BrokenPromise, promise
 from harness.verilated import verilate_text
 from harness.waves import until
 
@@ -79,3 +80,17 @@ def test_blame_diff_and_gdb_reach_into_an_instance(tine):
     assert good("diff", SavedTest(tine, build("--hierarchical", "--trace"), "1", "+other").run).code == 0
     commands = ["tine until tb.more[2].unit.pc == 20", "tine peek tb.more[3].unit.pc"]
     assert "0x0000001e" in good.check("debug", "--time", 3, "--", "-batch", *(word for command in commands for word in ("-ex", command)))
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="B904: a block's traced wires are left out")
+def test_a_blocks_traced_wire_has_a_waveform(tine):
+    design = """
+    module core(input clk, input [7:0] stride, output logic [7:0] pc); /*verilator hier_block*/
+      wire [7:0] ahead = pc + stride;
+      always @(posedge clk) pc <= ahead;
+    endmodule
+    module tb(input clk, input [7:0] stride, output [7:0] pc); core first(.*); endmodule
+    """
+    waves = SavedTest(tine, verilate_text({"tb.sv": design, "main.cpp": MAIN}, "--hierarchical", "--trace"), "1").wave()
+    assert "tb.first.pc" in waves
+    promise("tb.first.ahead" in waves, sorted(waves))

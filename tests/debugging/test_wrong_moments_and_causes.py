@@ -91,3 +91,14 @@ def test_gdb_opens_a_step_of_an_optimised_program(tine, compile_program):
     except subprocess.TimeoutExpired:
         promise(False, "gdb has not opened the step")
     assert "= 20000" in debugging.wait().stdout
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3630: `why` takes two errors that differ only in their line for one")
+def test_why_does_not_take_another_assertion_for_the_same_error(tine, compile_program, tmp_path):
+    """The second night fails at one assertion, and the third at another, which only its own program breaks."""
+    tests = write_list(tmp_path, {"t": []})
+    programs = [f'#include <cstdio>\nint main() {{ std::puts("{said}"); }}' for said in
+                ("fine", "%Error: tb.sv:10: Assertion failed", "%Error: tb.sv:99: Assertion failed")]
+    runs = [tine.run("--name", "job", "--tests", tests, compile_program(program)).result["run"] for program in programs]
+    answer = json.loads(tine("why", runs[2], "--task", "t", "--json").stdout)
+    promise(runs[1] not in json.dumps(answer.get("first_bad")), answer)

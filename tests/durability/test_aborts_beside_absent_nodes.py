@@ -10,6 +10,7 @@ import pytest
 
 from harness.etcd import SiteEtcd
 from harness.listed import SUBJECT, verdicts, write_list
+from harness.open_bugs import BrokenPromise, promise
 from harness.processes import cpu_seconds_below, wait_until
 
 pytestmark = pytest.mark.cluster
@@ -195,3 +196,24 @@ int main() {
     files = cluster.wait(run).files
     ended = [task for task, verdict in verdicts(cluster, run).items() if verdict != "unfinished"]
     assert [task for task in ended if f"r{task[2:]}" not in files] == []
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="L3636: `rm` does not wait for the holders of shown text, and forgets them")
+def test_a_run_that_is_removed_while_the_holders_of_its_text_are_down_comes_back_with_it(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(7, *SMALL, *site.flags)
+        run = cluster.submit(compile_program(PRINTS_AND_HANGS))
+        shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown")
+        absent = {cluster.lead_of(run), *holders_of(cluster, "the number is 42")}
+        for node in absent:
+            cluster.kill(node)
+        removal = cluster.start("rm", run)
+        wait_until(lambda: re.search(f"{run}( waits for its saved tasks|: aborted)", cluster.node_logs()), "a lead has tried")
+        for node in absent:
+            cluster.restart(node)
+        removal.wait()
+        wait_until(lambda: run in cluster("bin", "list").stdout or cluster("rm", run).code == 0, "it is in the bin")
+        wait_until(lambda: cluster("bin", "restore", run).code == 0, "it is restored")
+        outcome = cluster.wait(run)
+        assert outcome.result["status"] == "aborted", outcome
+        promise(outcome.stdout == shown, outcome)

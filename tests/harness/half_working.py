@@ -18,6 +18,7 @@ FOR_EVER_MS = 10**9
 _HERE = Path(__file__).parent
 _ENV = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
 _FIRST_GROUP = 6000  # Each node runs in a group of its own, by which the firewall knows who is dialling.
+STRANGERS = _FIRST_GROUP - 1
 # A packet has a group only while its socket is open, and only at that end. So each connection is marked with its dialler.
 _RULES = """table ip faults {
   map diallers { typeof meta skgid : ct mark; }
@@ -76,6 +77,8 @@ class HalfWorkingCluster(Cluster):
             env = self._watch_disk(node_id) if node_id in bad_disks else {}
             self.check("cluster", "restart", "--cluster", self.dir, "--node", node_id, env=env, **options)
 
+        if self._network:
+            self._nft(f"add element ip faults diallers {{ {STRANGERS} : {STRANGERS} }}")
         with concurrent.futures.ThreadPoolExecutor(nodes) as pool:
             list(pool.map(start, self._ports))
         wait_until(lambda: all(node["ready"] for node in self.nodes()), "every node is ready")
@@ -130,6 +133,12 @@ class HalfWorkingCluster(Cluster):
         """As at a switch with a smaller MTU than its hosts."""
         for match in f"meta skgid {_group(node_id)}", f"tcp dport {self._ports[node_id]}":
             self._nft(f"add rule ip faults out {match} meta length > {over_bytes} drop")
+
+    def drop_large_packets_of_strangers(self, ports: list[int]) -> None:
+        """Likewise, for nodes that are not among the cluster's own: those that listen on `ports`, and run in the group STRANGERS."""
+        self._nft("add chain ip faults incoming { type filter hook input priority 0; }")
+        for match in f"ct mark {STRANGERS}", *(f"tcp dport {port}" for port in ports):
+            self._nft(f"add rule ip faults incoming {match} meta length > 1500 drop")
 
     def lose_packets(self, node_id, percent):
         for match in f"meta skgid {_group(node_id)}", f"tcp dport {self._ports[node_id]}":

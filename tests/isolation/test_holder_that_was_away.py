@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from harness.forgetting import data_of
+from harness.open_bugs import BrokenPromise, promise
 from harness.processes import wait_until
 from harness.users import add_user, get_page
 
@@ -83,3 +84,12 @@ def test_a_lone_holder_that_missed_a_revocation_refuses_the_owner(farm):
     with farm.missed_by(farm.holders[0]):
         farm.cluster.check("cluster", "revoke", "--user", "alice")
     assert not farm.alice.wait(farm.run).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="A31: two that have both missed it vouch for each other")
+def test_two_holders_that_missed_a_revocation_refuse_the_owner(farm):
+    with farm.missed_by(*farm.holders[:2]):
+        farm.cluster.kill(farm.holders[1])
+        farm.cluster.check("cluster", "revoke", "--user", "alice")
+    fetched = farm.alice.wait(farm.run)
+    promise(not fetched.stdout, fetched)

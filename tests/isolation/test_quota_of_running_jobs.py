@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness.listed import verdicts, write_list
+from harness.open_bugs import BrokenPromise, promise
 from harness.processes import wait_until
 from harness.users import add_user
 
@@ -90,3 +91,13 @@ def test_a_run_that_fits_is_not_aborted_by_a_new_lead_or_in_a_replay(output, sta
     outcome = running.wait()
     assert outcome.code == 0, outcome.stderr
     alice.check("replay", run, "--batch", keep_stdout=False)
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="A30: each job may pass the quota by 16 MiB")
+def test_a_job_of_eight_times_the_quota_is_aborted(start_cluster, compile_program):
+    cluster, bench = start_cluster(3, "--slots", 1, "--memory", "256M"), compile_program(BENCH)
+    alice = add_user(cluster, "alice")
+    cluster.check("cluster", "quota", "--user", "alice", "--bytes", bench.stat().st_size + MIB)
+    outcome = alice.run(bench, "--", 1)
+    promise(outcome.code != 0, f"it stored {len(outcome.files.get('wave', ''))} bytes")
+    assert "past the quota" in outcome.stderr, outcome

@@ -28,9 +28,9 @@ class Pool:
         self.host = self.config["nodes"][0].rpartition(":")[0]  # No other cluster uses it.
         self.ports = iter(range(FIRST_PORT, FIRST_PORT + 100))
 
-    def start(self, slots=1):
+    def start(self, slots=1, **options):
         flags = ("--address", self.host, "--port", next(self.ports), "--data-dir", self.scratch, "--slots", slots, "--memory", "256M")
-        return self.cluster.start("node", "--transient", self.folder, *flags)
+        return self.cluster.start("node", "--transient", self.folder, *flags, **options)
 
     def listed(self):
         return json.loads(self.cluster.check("cluster", "status", "--json"))["transient_nodes"]

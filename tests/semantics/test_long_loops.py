@@ -6,6 +6,7 @@ import pytest
 
 from harness.build import compile_tool
 from harness.listed import by_name, write_list
+from harness.open_bugs import BrokenPromise, promise
 
 LOOPS = r"""
 #include <cstdio>
@@ -153,3 +154,12 @@ def test_a_timeout_adds_nothing_to_the_record_for_each_empty_child(tine, compile
         return (tmp_path / run).stat().st_size
 
     assert size_of_record(timeout=100) - size_of_record() < 8000
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H430: a short child logs no stop of its own")
+def test_a_short_child_that_overran_is_not_joined_as_a_success(tine, spinner, compile_program, tmp_path):
+    program = compile_program(OVERRUNS, str(tmp_path / "spin.o"))
+    run = tine.run("--tests", write_list(tmp_path, {"t": ["s"]}, timeout=0.1), program).result["run"]
+    assert by_name(tine, run)["t"]["verdict"] == "timeout"
+    steps = [step for step in tine.steps(run) if step["task"] == "0.0.0.0"]
+    promise(all("failure" in step for step in steps), steps)

@@ -2,6 +2,8 @@
 
 import pytest
 
+from harness.open_bugs import BrokenPromise, promise
+
 SOURCE = r"""
 #include <tine/tine.h>
 #include <boost/container/small_vector.hpp>
@@ -25,10 +27,11 @@ def test_a_store_that_a_move_would_lose_conflicts(tine, compile_program, move):
     assert outcome.code == 3, outcome
 
 
-def test_a_move_by_the_programs_own_code_is_only_a_read(tine, compile_program):
-    """A limit: the sibling's 7 goes to the old place."""
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="A14: the sibling's 7 goes to the old place")
+def test_a_move_by_the_programs_own_code_loses_no_store(tine, compile_program):
     outcome = tine.run(compile_program(SOURCE % ("own.reserve(99)", "own")))
-    assert (outcome.code, outcome.stdout) == (0, "6"), outcome
+    promise((outcome.code, outcome.stdout) != (0, "6"), outcome)
+    assert outcome.code == 3, outcome
 
 
 @pytest.mark.parametrize("call", ["small.push_back(3)", "other.resize(99)", "other.insert(other.end(), 9, small[0])"])

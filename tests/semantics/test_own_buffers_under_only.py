@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from harness.open_bugs import BrokenPromise, promise
 from harness.verilated import verilate_text
 
 GZFILE = r"""
@@ -80,14 +81,18 @@ int main(int, char** argv) {
 }"""
 
 
-def test_a_reader_of_which_only_the_index_is_kept_repeats_data(tine, compile_program):
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="A18: the parent has the child's index, and its own buffer")
+def test_a_reader_of_which_only_the_index_is_kept_repeats_no_data(tine, compile_program):
     outcome = tine.run(compile_program(OWN), "--", "read")
-    assert (outcome.code, outcome.stdout) == (0, "bcb"), outcome
+    promise((outcome.code, outcome.stdout) != (0, "bcb"), outcome)
+    assert outcome.code == 1 or outcome.stdout == "bcd", outcome
 
 
-def test_a_writer_of_the_programs_own_repeats_its_bytes_as_after_linuxs_fork(tine, compile_program):
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="A20: the child and its parent both flush the parent's bytes")
+def test_a_writer_of_the_programs_own_repeats_no_bytes(tine, compile_program):
     outcome = tine.run(compile_program(OWN), "--", "write")
-    assert (outcome.code, outcome.files["file"]) == (0, b"aba"), outcome
+    promise((outcome.code, outcome.files.get("file")) != (0, b"aba"), outcome)
+    assert outcome.code == 1 or outcome.files["file"] == b"ab", outcome
 
 
 def test_every_descriptor_at_a_files_end_follows_a_childs_append(tine, compile_program):

@@ -10,6 +10,7 @@ import subprocess
 import pytest
 
 from harness.build import COMPILER
+from harness.open_bugs import BrokenPromise, promise
 
 VERILATOR = os.environ.get("VERILATOR", "verilator")
 
@@ -142,8 +143,10 @@ endmodule
 """
 
 
-def test_a_checker_cannot_make_the_boots_numbers_again(tine, tmp_path):
-    """NPD1, a limit: an explicit seed's numbers are mixed with the test's seed too."""
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="NPD1: an explicit seed's numbers are mixed with the test's seed too")
+def test_a_checker_can_make_the_boots_numbers_again(tine, tmp_path):
     if run_plain(tmp_path, CHECKER) != ["1"] * 4:
         pytest.fail("the plain build's checker fails")
-    assert tine.run(build(tmp_path, CHECKER)).stdout.split() == ["0"] * 4
+    matches = tine.run(build(tmp_path, CHECKER)).stdout.split()
+    promise(matches != ["0"] * 4, matches)
+    assert matches == ["1"] * 4

@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 
+from harness.open_bugs import BrokenPromise, promise
+
 LIBRARY = r"""
 #include <cstdio>
 #include <streambuf>
@@ -36,9 +38,11 @@ def program(compile_program, tmp_path):
     return compile_program(SOURCE, str(tmp_path / "library.o"))
 
 
-def test_two_stores_to_different_bytes_of_one_word_blend(tine, program):
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W7: a prebuilt store counts only for the bytes that it changes")
+def test_two_stores_to_one_word_conflict(tine, program):
     outcome = tine.run(program, "--", "store")
-    assert (outcome.code, outcome.stdout) == (0, "257"), outcome
+    promise((outcome.code, outcome.stdout) != (0, "257"), outcome)
+    assert outcome.code == 3, outcome
 
 
 def test_a_stream_buffer_keeps_each_tasks_text_once(tine, program):

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from harness.open_bugs import BrokenPromise, promise
 from harness.verilated import verilate_text
 
 SOURCE = r"""
@@ -134,9 +135,11 @@ def test_what_would_spoil_a_file_fails_by_name(run, how):
 
 
 @pytest.mark.parametrize("how", ["file_size", "stat"])
-def test_children_that_ask_a_size_by_path_are_all_told_that_of_the_fork(run, how):
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W196: each is told the size at the fork")
+def test_children_that_ask_a_size_by_path_are_told_no_false_offset(run, how):
     outcome = run(how)
-    assert (outcome.code, outcome.files["text"]) == (0, b"000"), outcome
+    promise((outcome.code, outcome.files.get("text")) != (0, b"000"), outcome)
+    assert outcome.code == 1 or outcome.files["text"] == b"012", outcome
 
 
 def test_a_grandchild_that_fails_after_the_root_has_written_leaves_a_whole_file(tine, compile_program):
