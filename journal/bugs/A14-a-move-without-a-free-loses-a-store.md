@@ -1,6 +1,10 @@
 # A14: a move without a free loses a sibling's store
 
-**Status:** a limit
+**Status:** open
+
+**Known issue:** If one child moves a container's elements by its own code and frees nothing, a sibling's store to the old place is lost with no conflict; reserve room before the fork.
+
+**Breaks:** P15.
 
 **Found by:** reading what the manual admits.
 
@@ -16,6 +20,4 @@ A program's own move cannot be told from a copy that it means to keep. Following
 
 **Cost:** One call each time that such a vector grows.
 
-**Limits:** P15.
-
-**Why it is a limit:** In C++, a copy only reads its source. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_moves_without_a_free.py::test_a_move_by_the_programs_own_code_is_only_a_read` asserts what happens, in place of the test that was expected to fail.
+**What is left:** a move by the program's own code, which in C++ only reads its source. `test_a_move_by_the_programs_own_code_loses_no_store`, in `tests/semantics/test_moves_without_a_free.py`, is expected to fail.

@@ -1,6 +1,10 @@
 # A18: A reader that `only` keeps in part skips or repeats data
 
-**Status:** a limit
+**Status:** open
+
+**Known issue:** If `only(...)` keeps just the index or the buffer of a reader of your own, the parent can skip or repeat data; name no part of a reader.
+
+**Breaks:** P89.
 
 **Found by:** reading what the manual admits.
 
@@ -17,6 +21,4 @@ So it is if a place holds a cookie and is too long to be watched. What is left h
 
 **A tester of the fix** kept `{file, next, end}`. At a refill both pointers are just past the buffer, which now counts as pointing to it. `tests/semantics/test_silent_losses_at_a_join.py`.
 
-**Limits:** P89.
-
-**Why it is a limit:** Keeping a reader's index and keeping a result are the same calls and stores. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_own_buffers_under_only.py` asserts what happens, in place of the test that was expected to fail.
+**What is left:** to keep a reader's index and to keep a result are the same calls and stores, so no way to tell them apart is known. `test_a_reader_of_which_only_the_index_is_kept_repeats_no_data`, in `tests/semantics/test_own_buffers_under_only.py`, is expected to fail.

@@ -1,6 +1,10 @@
 # A20: A buffered writer repeats its parent's bytes under `only`
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** A writer with a buffer of the program's own repeats its unflushed bytes in each child under `only(...)` that flushes it; flush it before the fork.
+
+**Breaks:** P86.
 
 **Found by:** reading what the manual admits.
 
@@ -20,6 +24,8 @@ For a writer of the program's own, two signs were weighed: a `write` from inheri
 **The fix had three faults,** as its tester found. Below a child that kept everything, and so did not flush, idle children under `only` each flushed its bytes. Such a child now flushes if it opened every output that may be a waveform;
 if it cannot, its children do not either (`test_waveform_below_a_plain_fork.py`). A transparent `gzFile` was refused though any flush leaves it whole, and a closed one came back with its descriptor's number (`test_sound_uses_of_inherited_state.py`).
 
-**Fix:** The compiler reports each dump to a VCD, and zlib's writing functions are wrapped. Each that has been used is flushed at every boundary, whatever is kept. A buffer of the program's own, and descriptors that follow an append, are [limits](../../docs/limits.md#where-a-task-differs-from-a-process). See [the rules at a join](../rules-at-a-join.md).
+**Fix:** The compiler reports each dump to a VCD, and zlib's writing functions are wrapped. Each that has been used is flushed at every boundary, whatever is kept. That descriptors follow an append is [a limit](../../docs/limits.md#where-a-task-differs-from-a-process). See [the rules at a join](../rules-at-a-join.md).
 
-**Test:** `tests/semantics/test_own_buffers_under_only.py`, which asserts both limits, and `test_writers_like_a_plain_build.py`.
+**Test:** `tests/semantics/test_own_buffers_under_only.py`, and `test_writers_like_a_plain_build.py`.
+
+**What is left:** a buffer of the program's own. The two signs above were weighed, and neither was built. `test_a_writer_of_the_programs_own_repeats_no_bytes`, in `tests/semantics/test_own_buffers_under_only.py`, is expected to fail.

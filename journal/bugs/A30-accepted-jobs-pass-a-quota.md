@@ -1,6 +1,10 @@
 # A30: jobs that were accepted pass their user's quota
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** Each job can pass its user's quota by 16 MiB and by all that ends between two saves, and a user can fill etcd with runs; watch `tine cluster usage`, and revoke such a user.
+
+**Breaks:** P122.
 
 **Found by:** A reader of the manual.
 
@@ -14,3 +18,5 @@ Without those 16 MiB, one job's waveforms would abort every other job of that us
 **Test:** `tests/isolation/test_owners_and_quotas.py::test_one_job_cannot_store_many_times_its_users_quota` and `tests/isolation/test_quota_of_running_jobs.py`.
 
 **Cost:** A search of the index for each save that adds a MiB or more, for users with a quota. What ends between two saves is still kept, and so can pass the quota.
+
+**What is left:** those 16 MiB for each job, and what ends between two saves. No quota is checked while the runs are being indexed, and none counts a user's entries in etcd. One allowance for each user has not been tried. `test_a_job_of_eight_times_the_quota_is_aborted`, in `tests/isolation/test_quota_of_running_jobs.py`, is expected to fail.

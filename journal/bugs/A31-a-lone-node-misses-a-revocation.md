@@ -1,6 +1,10 @@
 # A31: a lone node that missed a revocation or an `assign` serves the old reader
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** Nodes that are cut off from all that have heard of a `revoke`, an `assign` or an `rm` can still give a run to its former reader; stop such nodes, or mend their network.
+
+**Breaks:** P121, P120.
 
 **Found by:** an independent reader of the manual.
 
@@ -17,4 +21,5 @@ P39 demanded that it serve her in the first, and P121 that it refuse her in the 
 
 **Cost:** a user cannot fetch a run from a lone holder that has restarted. The administrator can.
 
-**Limit:** nodes that are cut off from all that have heard go by what they last heard: one that stayed up, or two that reach only each other. [limits.md](../../docs/limits.md) says so, and the last two tests of `rights_test.cc` assert it.
+**What is left:** nodes that are cut off from all that have heard go by what they last heard: one that stayed up, or two that restarted and reach only each other. The last two tests of `rights_test.cc` assert that.
+To serve users only with a quorum would close it, at a cost in availability; that has not been tried. `test_two_holders_that_missed_a_revocation_refuse_the_owner`, in `tests/isolation/test_holder_that_was_away.py`, is expected to fail.

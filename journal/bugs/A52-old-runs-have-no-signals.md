@@ -4,7 +4,7 @@
 
 **Breaks:** P80.
 
-**Known issue:** `peek`, `blame`, `wave` and `diff` cannot go to a simulated time in a program built before 0.4.0; use `tine debug` or `--step`.
+**Known issue:** `peek`, `blame`, `wave` and `diff` cannot go to a simulated time in a program built before 0.4.0, and use no checkpoint from before an upgrade; use `tine debug` or `--step`.
 
 **In full:** `peek`, `blame`, `wave` and `diff` at a simulated time refuse a program that was built before 0.4.0; `tine debug` and `--step` work. After an upgrade, kept checkpoints are not used, so the first look at a long test replays it from its beginning.
 

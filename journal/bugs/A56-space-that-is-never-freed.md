@@ -16,6 +16,6 @@
 
 **Breaks:** P60.
 
-**Known issue:** A purge does not free stored files that have a bad sector; delete `vault/unread` to get the space back.
+**Known issue:** A purge does not free stored files that have a bad sector, and a failed import keeps its space; delete `vault/unread`, or repeat the import.
 
 **In full:** A purge does not free a pack or an old index that has a bad sector, until you delete `vault/unread`. An import that failed keeps its space until it is repeated, and a purged run keeps a tombstone.

@@ -1,6 +1,10 @@
 # B921: with a home folder on NFS, Tine worked on one host only
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** Without a cluster, hosts that share a home each know only their own runs, so "new" and `history` miss the others' nights; run a job on one host, or use a cluster.
+
+**Breaks:** P149.
 
 **Found by:** a review of what Tine assumes of other software.
 
@@ -13,3 +17,5 @@
 **Test:** `tests/commands/test_shared_home.py`.
 
 **Cost:** A host lists only its own runs.
+
+**What is left:** that cost. `test_a_jobs_history_has_the_nights_of_every_host`, in that file, is expected to fail.

@@ -18,6 +18,6 @@
 
 **Breaks:** P98.
 
-**Known issue:** A test that deadlocks with a tool outlasts its `timeout` while either has a timer set; give the job a `--timeout`.
+**Known issue:** A test that deadlocks with a tool outlasts its `timeout` while either has a timer set, a tool's `timeout` command ends no child, and a wait that only a tool's `alarm` ends can time out a sound test; give the job a `--timeout`, and use no timers in tools.
 
 **In full:** A test that is in a deadlock with a tool is not stopped by its `timeout` while either has a timer set. Give the job a `--timeout`. Within a tool, the `timeout` command does not end its child, and a wait that only an uncaught `alarm` ends counts against the test's `timeout`.

@@ -14,6 +14,6 @@
 
 **Breaks:** P69.
 
-**Known issue:** Listings fail if four of etcd's five members are damaged at once, and no member is then rebuilt by itself.
+**Known issue:** Listings fail if four of etcd's five members are damaged at once, no member is then rebuilt by itself, and an etcd that cannot be read in 2.5 s is not audited.
 
 **In full:** If four of etcd's five members are damaged at once, listings fail. An etcd that cannot be read in 2.5 s is not audited.

@@ -18,6 +18,6 @@ Not staged, for lack of time: the cuts of [NOB2](NOB2-census-waits-where-every-m
 
 **Breaks:** P68.
 
-**Known issue:** A run cannot be saved in `TINE_HOME` while another `tine` is suspended in a read of it; resume or end that command.
+**Known issue:** A run cannot be saved in `TINE_HOME` while another `tine` is suspended in a read of it, and some cuts between many nodes stop a cluster; resume or end that command, or mend the network.
 
 **In full:** A save in `TINE_HOME` fails if another command is stopped in a read for a minute. Some cuts between many nodes stop a cluster until they are mended.

@@ -9,7 +9,7 @@
 **Found by:** independent testers of outside suites and of limits.
 
 **Showed:** A model made 28,000 stacks with guard pages. That takes 0.3 s on Linux, and timed out after 5 s.
-A list also copied every waiver into every test, and was aborted; and many waivers made the judging of a noisy test outlast its `timeout`.
+The costs of many waivers, which were found with it, are [H3571](H3571-waivers-cost-a-product.md).
 
 **Cause:** (from reading the code) `AddressSpace::FindRoom` walks every region from the top.
 

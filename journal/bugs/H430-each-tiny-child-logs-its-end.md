@@ -1,6 +1,10 @@
 # H430: under a `timeout`, each tiny child logs its end
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** A short child that overruns a `timeout` in prebuilt code is joined as a success, and an ancestor then times out without naming it; look for it with `tine profile`.
+
+**Breaks:** P98.
 
 **Found by:** the author of the fix of [NQA2](NQA2-timeout-waits-for-a-counted-loop.md), and measured again by an independent tester.
 
@@ -22,3 +26,5 @@ A task of over 8,192 ticks always did. Now a shorter one does too.
 Its parent takes that as it does its own processor time, so the stop is one logged value of the nearest ancestor that logs. A test itself always logs, so the last two rows stand: that is the price of NQA2's fix.
 
 **Test:** `tests/semantics/test_long_loops.py::test_a_timeout_adds_nothing_to_the_record_for_each_empty_child`, and `test_a_short_child_that_overran_stops_its_test`.
+
+**What is left:** the test's verdict is right, but that child's own step has no failure, and the reason does not name it. [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) has how soon the ancestor is stopped. `test_a_short_child_that_overran_is_not_joined_as_a_success`, in `tests/semantics/test_long_loops.py`, is expected to fail.

@@ -1,6 +1,10 @@
 # H620: a test that leaks or dumps without end aborts its list
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** One test that fits no node's memory or disk ends its whole run as `aborted`, with no hash or summed coverage, though the others keep their verdicts; leave it out, or raise `--memory`.
+
+**Breaks:** P155.
 
 **Found by:** an independent tester of overload.
 
@@ -16,3 +20,5 @@ A test that fills three disks by itself is given up. `GivenUpTests` keeps that f
 **Test:** `tests/bounds/test_endless_tests.py`; `GivenUpTests` and `ChooseHog` in the unit tests.
 
 **Cost:** one more look-up in the cache for each blob that a listed test makes. Not measured.
+
+**What is left:** the run is still aborted once the others have ended. To log the giving up as a cancel of that one test has not been tried. `test_a_test_that_fits_nowhere_ends_alone`, in `tests/bounds/test_lists_that_fit.py`, is expected to fail.

@@ -1,6 +1,6 @@
 # H861: state that fits a fresh node can miss a used one
 
-**Status:** a limit
+**Status:** unsettled
 
 **Found by:** running one large job again and again on a node of 300 MiB, between runs that leaked until their `--timeout`.
 
@@ -11,3 +11,5 @@ A fresh node was fast with 208 MiB, and not with 212. The node stayed within its
 has a thirty-second of the budget to give back. [Kept memory](../kept-memory.md) is not firm, and does not enter that comparison.
 
 **Now:** [limits.md](../../docs/limits.md#memory) says what comes out of the share. Beyond it a run is slow, with the same answer.
+
+**Test:** none shows it. See [what is unsettled](../unsettled.md).

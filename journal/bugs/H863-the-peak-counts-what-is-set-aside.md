@@ -1,6 +1,6 @@
 # H863: `peak_memory_bytes` can be above `--memory`
 
-**Status:** a limit
+**Status:** unsettled
 
 **Found by:** `tests/isolation/tenants.cc`, on a node of 512 MiB and two slots.
 
@@ -10,3 +10,5 @@
 the cache makes room afterwards. Samples could miss a real excess of a few milliseconds.
 
 **Now:** [limits.md](../../docs/limits.md#memory) says so. Tests of such programs measure the node from outside.
+
+**Test:** none shows it. See [what is unsettled](../unsettled.md).

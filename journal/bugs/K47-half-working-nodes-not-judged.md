@@ -19,6 +19,6 @@ So what goes unjudged costs little. To judge by TCP's count of retransmissions w
 
 **Breaks:** P66, P76.
 
-**Known issue:** A node with a slightly lossy link or a slightly slow disk is not found unhealthy, and slows jobs down; drain it.
+**Known issue:** A node with a slightly lossy link or a slightly slow disk is not found unhealthy, one whose disk hangs after large writes is found up to 30 s late, and each slows jobs down; drain it.
 
 **In full:** A node is not found unhealthy if its link loses only a few packets, or if its disk is slow for real work but answers each call within half a second; and a disk that hangs just after gigabytes were written is found up to 30 s late. Jobs are then slow, with the same answers. Drain that node.

@@ -20,6 +20,6 @@ To see a store while stepping, each instruction must be decoded for its address,
 
 **Breaks:** P49.
 
-**Known issue:** Once gdb has changed a task, Ctrl-C waits for its join to return; debug the child itself, with `--task`.
+**Known issue:** Once gdb has changed a task, Ctrl-C waits for its join to return, and where `ptrace` is forbidden a conflict's report can lack a store's line; debug the child itself, with `--task`.
 
 **In full:** In `tine debug`, once gdb has changed the task, Ctrl-C takes effect only when a join has returned: debug the child itself, with `--task`. On a host that forbids `ptrace`, a conflict's report misses the line of a store of the value already there.

@@ -1,6 +1,10 @@
 # NPD1: tests forked from one boot drew the same random numbers
 
-**Status:** a limit
+**Status:** open
+
+**Known issue:** After a shared boot or a reseeding, `$random(seed)` gives other numbers than it did in the boot, so a sound checker can fail; branch before a checker's numbers are first drawn.
+
+**Breaks:** P91.
 
 **Found by:** a trial of a UVM bench.
 
@@ -17,6 +21,4 @@
 **Left:** A checker that makes the boot's numbers again from an explicit seed gets others; `test_a_checker_can_make_the_boots_numbers_again` was expected to fail. Leaving such generators unmixed was weighed, and not built:
 UVM seeds every component explicitly from a number of the boot's, and nothing tells that from a checker, so the tests would again run alike and pass. The solver's batch needs Verilator 5.052, and was not run.
 
-**Limits:** P91.
-
-**Why it is a limit:** A checker and a generator make identical calls, and leaving the boot's numbers unmixed would make ordinary benches run alike. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_reseeding.py::test_a_checker_cannot_make_the_boots_numbers_again` asserts what happens, in place of the test that was expected to fail.
+**What is left:** that checker. `test_a_checker_can_make_the_boots_numbers_again`, in `tests/semantics/test_reseeding.py`, is expected to fail.

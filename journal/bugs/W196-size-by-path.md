@@ -1,6 +1,10 @@
 # W196: A child was told a false end of a file that it named by its path
 
-**Status:** a limit
+**Status:** open
+
+**Known issue:** A child that takes an output's size from `stat` or `file_size`, and then appends, can be told another offset than its bytes get; use `fstat`, which is checked.
+
+**Breaks:** P86.
 
 **Found by:** an independent tester of the runtime.
 
@@ -12,6 +16,4 @@
 
 **Test:** `tests/semantics/test_writers_at_a_join.py`, the cases `file_size` and `stat`.
 
-**Limits:** P86.
-
-**Why it is a limit:** Linux's children are told the same stale size. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_writers_at_a_join.py` asserts what happens, in place of the test that was expected to fail.
+**What is left:** all of it. Linux's children are told the same stale size, but a plain loop is not. Those two cases, of `test_children_that_ask_a_size_by_path_are_told_no_false_offset`, are expected to fail.

@@ -1,6 +1,10 @@
 # W222: `peek` showed another signal if the model's folder was verilated again before the link
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** If two configurations give the very same C++ in one folder, `peek` and `blame` can use the other's indices and lines; use `--build`, and give each its own `--Mdir`.
+
+**Breaks:** P133.
 
 **Found by:** an independent tester of the clients.
 
@@ -12,8 +16,10 @@
 
 The first fix compared the archive's date with the folder's. An archive that was copied or packed again afterwards had a new date, and still passed.
 
-If the two configurations give the very same C++, the program gets the later one's bounds. That is in docs/limits.md.
+If the two configurations give the very same C++, the program gets the later one's bounds.
 
 **Test:** `tests/debugging/test_folder_verilated_again.py`, whose case `copied afterwards` was expected to fail.
 
 **Cost:** a model that an earlier release compiled has no sums, and so no names until it is compiled again.
+
+**What is left:** to keep the bounds with the objects, which has not been tried. `test_a_configuration_with_the_very_same_cxx_lends_no_bounds`, in that file, is expected to fail.

@@ -1,6 +1,10 @@
 # W7: two stores to one place blended, with no conflict
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** Two children that store to one word from prebuilt code, or under `-fno-tine-marks`, can blend their values with no conflict; build all such code with `tine c++`.
+
+**Breaks:** P14.
 
 **Showed:** 1 and 256 gave 257 by `>>`, `%n`, `fgets`, inline assembly and MMX. Text blended by `mbsrtowcs`, `wcsrtombs` and
 `inet_ntop`.
@@ -19,8 +23,10 @@ at 04c87ab.
 
 **What that fix left:** a store without a mark leaves only the bytes that it changed. Widening those to words would make neighbouring bytes conflict, and trapping each store takes microseconds. `tests/semantics/test_unseen_by_the_compiler.py` was expected to fail.
 
-**Fix:** Every atomic change is marked, in assembly too, but for adding to an integer or subtracting from one. Prebuilt code and `-fno-tine-marks` are [a limit](../../docs/limits.md#where-a-task-differs-from-a-process). See [the rules at a join](../rules-at-a-join.md).
+**Fix:** Every atomic change is marked, in assembly too, but for adding to an integer or subtracting from one. See [the rules at a join](../rules-at-a-join.md).
 
-**Test:** `tests/semantics/test_atomic_changes.py`. `test_unseen_by_the_compiler.py` asserts the limit.
+**Test:** `tests/semantics/test_atomic_changes.py`.
 
 **Cost:** Siblings that apply `fetch_or` or the like to one word conflict, and need a reducer.
+
+**What is left:** 1 and 256 still give 257 from code that has no marks. To trap each store of such code would be sound, and slow; it has not been built. `test_two_stores_to_one_word_conflict`, in `tests/semantics/test_unseen_by_the_compiler.py`, is expected to fail.

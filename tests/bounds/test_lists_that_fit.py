@@ -29,7 +29,8 @@ def test_hung_tests_can_be_cancelled_one_by_one(tine, compile_program, tmp_path)
     try:
         for name in hung:
             wait_until(lambda: verdicts(tine, run).get(name, "waiting") != "waiting", f"{name} has its turn")
-            wait_until(lambda: len(tine("logs", run, "--task", name).stdout) >= 5 << 20 or verdicts(tine, run)[name] != "running", "it hangs")
+            wait_until(lambda: verdicts(tine, run)[name] != "running" or len(tine("logs", run, "--task", name).stdout) >= 5 << 20,
+                       "it has printed all")
             tine("cancel", run, "--task", name)
         promise_no_abort(tine.wait(run), "64 MiB")
         assert verdicts(tine, run)["sound"] == "passed"
@@ -52,7 +53,8 @@ def test_tests_that_each_read_another_file_of_the_lists_folder(tine, tmp_path):
 def run_perl(tine, folder, script, *flags, **keys):
     folder.mkdir()
     (folder / "script.pl").write_text(script)
-    return tine.run("--slots", 1, *flags, "--tests", write_list(folder, {"t": {"command": "perl script.pl"}}, image=str(image_of("perl")), **keys))
+    tests = write_list(folder, {"t": {"command": "perl script.pl"}}, image=str(image_of("perl")), **keys)
+    return tine.run("--slots", 1, *flags, "--tests", tests)
 
 
 @pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3303: pages that forked processes share are charged once for each")

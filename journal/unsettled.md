@@ -1,0 +1,27 @@
+# What is suspected, and not shown by a test
+
+An open bug has a test that is expected to fail. These have none, so they are not among the README's known issues. None is known to be fixed, and none is by design. Whoever shows one should give it a page and that test.
+
+## Lost data, a wrong answer or a leak
+
+| What is suspected | Source | What is missing |
+|---|---|---|
+| At an abort, a child that had ended is dropped if its files were lost with its node and are not made again in 15 s, or if unsaved files pass 16 GiB. Rule 17 says that it is kept | [commands.md](../docs/commands.md) | A test must kill a node between a long child's end and its saving, or write 16 GiB. The abort could wait, as it does for shown text |
+| A member of etcd that dies while a seat moves has old seats on a sound disk, and so counts as a third old disk | [replacing-members.md](replacing-members.md) | A kill within that moment, and two old disks. The newcomer could wait until the voters have saved the change |
+| Four of the eight ways to drop shown text were mended by reading | [L340](bugs/L340-an-abort-fell-back-on-less-than-was-shown.md) | Tests of ways 1, 3, 5 and 8 |
+| A rerun with a log of 0.6.0 believes that it cannot time out | [H700](bugs/H700-a-rerun-that-hangs-is-never-stopped.md) | Such a log among the frozen data. No fix is known |
+| A node of 0.6.0 misses a revoked user's excerpt, and old tombstones have no owner | [S460](bugs/S460-a-revoked-users-excerpt-went-on.md), [S130](bugs/S130-import-takes-the-assigned-owners-copy.md) | Builds of those releases. No fix is known |
+| A wild access to the monitor, or an undefined flag in assembly, can give two outcomes | [W18](bugs/W18-wild-loads.md), [A22](bugs/A22-a-flag-past-a-computed-jump.md) | For the flags, processors of two makers. [limits.md](../docs/limits.md#what-tine-cannot-rule-out) still has both |
+
+## A wait, an abort or an error
+
+| What is suspected | Source | What is missing |
+|---|---|---|
+| A task that fits a fresh node ran over 70 times as long on a used one | [H861](bugs/H861-a-share-includes-the-node-s-own-memory.md) | It shows only as time, within a few mebibytes of the bound. The node could trim its heap first |
+| `peak_memory_bytes` can pass `--memory` | [H863](bugs/H863-the-peak-counts-what-is-set-aside.md) | It came in one of 20 turns, and its cause is inferred |
+| Under Verilator 5.006, a split table of modules takes away the gain of skipping, with no note | [skipping.md](skipping.md) | A measure of the gain. A model that was built with `--output-split-cfuncs 15`, as one file, still had skipping on |
+| A parent fails if it looks below a scratch name that one child left as a folder, and the next as a file | [A19](bugs/A19-a-join-drops-names-and-pipes.md) | It was seen once. Small programs with `access`, `stat` and `open` did not repeat it |
+| Of 900 submissions on three cores, 338 were refused. With etcd 7 s late, one was silent for 300 s | [H186](bugs/H186-a-slow-etcd-counts-as-away.md) | That overload has not been run again |
+| A job that fits alone can be aborted for others' holes in the heap, and a takeover with a large log may pass `--memory` | [H2502](bugs/H2502-a-new-lead-passes-its-memory-with-a-large-log.md), [H963](bugs/H963-a-job-is-blamed-for-the-holes-of-others.md) | A heap with such holes, made at will. The takeover was never tried |
+| A hung member's ports may be given away. After a power cut while a member catches up, all seven are needed | [H472](bugs/H472-drain-takes-a-hung-members-ports.md), [L681](bugs/L681-a-promoted-learner-hides-its-log.md) | Two faults, each at its moment |
+| The administrator's commands may stall after the nodes and etcd go back behind that folder. A job with 4 MiB of stdin was aborted in 2 of 8 trials on a small, full node | [attacks.md](attacks.md) | Nobody has followed either lead |
