@@ -149,15 +149,34 @@ PackedFiles PackLedger::AtHand(const ClusterView& view) const {
   return packed;
 }
 
+bool PackLedger::IsInPlace(const Entry& entry) const {
+  const std::vector<Member>& wanted = HoldersOf(entry.contents.pack.group);
+  return !wanted.empty() && std::ranges::all_of(wanted, [&](const Member& one) { return Has(entry.holders, one); });
+}
+
 std::vector<NodeId> PackLedger::NeededNodes() const {
   std::set<NodeId> needed;
-  for (const auto& [contents, holders] : entries_) {
-    const std::vector<Member>& wanted = HoldersOf(contents.pack.group);
-    const bool is_in_place =
-        !wanted.empty() && std::ranges::all_of(wanted, [&](const Member& one) { return Has(holders, one); });
-    for (const Member& one : is_in_place ? wanted : holders) needed.insert(one.node);
+  for (const Entry& entry : entries_) {
+    for (const Member& one : IsInPlace(entry) ? HoldersOf(entry.contents.pack.group) : entry.holders) {
+      needed.insert(one.node);
+    }
   }
   return {needed.begin(), needed.end()};
+}
+
+std::vector<std::vector<Member>> PackLedger::CopySets() const {
+  constexpr std::size_t kMostOtherSets = 16;  // They go into the run's entry.
+  std::set<std::vector<Member>> sets;
+  std::size_t others = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.holders.empty() || !IsNeededForTasks(entry)) continue;
+    if (IsInPlace(entry)) {
+      sets.insert(HoldersOf(entry.contents.pack.group));
+    } else if (others < kMostOtherSets && sets.insert(entry.holders).second) {
+      ++others;
+    }
+  }
+  return {sets.begin(), sets.end()};
 }
 
 bool PackLedger::IsNeededForTasks(const Entry& entry) const {

@@ -75,10 +75,14 @@ class PackLedger {
   const std::set<NodeId>& nodes() const { return nodes_; }
   // Those that some pack relies on: the holders of its group, and all its others until those have it.
   std::vector<NodeId> NeededNodes() const;
+  // The sets of nodes that have the packs of tasks: each group's, and the few of those packs that are not yet there.
+  std::vector<std::vector<Member>> CopySets() const;
   // Rises whenever entries() changes.
   std::uint64_t version() const { return version_; }
 
  private:
+  bool IsInPlace(const Entry& entry) const;
+
   struct HolderSet {
     std::vector<Member> holders;
     std::optional<Time> troubled_since;

@@ -220,14 +220,17 @@ Result<std::vector<Member>> Proposal::HoldersOf(std::size_t part, const ClusterV
   return holders;
 }
 
-// One node that is up and does not answer may be at fault itself. If there are more, it may be this one. What was shown
-// must not then be left to this one's disk, since all other holders let go once the run is settled.
+// All other holders let go once the run is settled, so what was shown must keep all its copies. The one exception is a
+// single node that is down or does not answer. Its copy cannot be read anyway, and repair makes up for it.
 bool Proposal::MustWaitForMoreThan(std::size_t copies, std::size_t part, const ClusterView& view) const {
-  const auto is_unreached = [&](const auto& failure) {
-    return view.live.contains(failure.first) && failure.second.kind != ErrorKind::kAbort;
-  };
   const bool has_more_now = recorded_ ? copies < (*recorded_)[part].holders.size() : entry_.must_keep_progress();
-  return copies == 0 || (has_more_now && std::ranges::count_if(failures_, is_unreached) > 1);
+  if (copies == 0 || !has_more_now) return copies == 0;
+  std::size_t unreached = 0;
+  for (const auto& [node, error] : failures_) {
+    if (!view.live.contains(node)) continue;
+    if (error.kind == ErrorKind::kAbort || ++unreached > 1) return true;
+  }
+  return copies + 1 < view.copies();
 }
 
 }  // namespace tine

@@ -43,7 +43,7 @@ class Proposal {
   static Proposal ForOutputs(RunEntry entry);
 
   // A job and an answer need all their copies, and fail as ExplainShortage says. A run that has ended with no answer
-  // makes do with the nodes that are up and have room, and is topped up by repair.
+  // makes do with the nodes that are up and have room, and is topped up by repair; unless it may have shown something.
   Result<Step> Next(const ClusterView& view);
   // `lacking` is empty if the node has kept the entry.
   void OnAnswer(NodeId node, std::vector<FileRef> lacking);

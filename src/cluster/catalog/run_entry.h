@@ -93,7 +93,7 @@ struct LogPlace {
   TINE_ADDED_FIELDS()
 };
 
-// What the lead of an open run last saved for its successor. Repair knows nothing of it. See node/progress_keeper.h.
+// What the lead of an open run last saved for its successor, and keeps in repair. See node/progress_keeper.h.
 struct ProgressPlace {
   FileRef file;
   std::vector<NodeId> holders;
@@ -105,8 +105,10 @@ struct ProgressPlace {
   // The epoch of the lead that sent it to its holders, and how many that had sent, whether or not etcd heard of them.
   std::pair<Epoch, std::uint64_t> serial;
   std::uint64_t bytes = 0;  // Of one copy of its files and packs, which count against its user's quota.
+  // Each set of nodes that has this or some of its packs, in the lives in which they proved it. See IsShortOfCopies.
+  std::vector<std::vector<Member>> copies;
   TINE_FIELDS(file, holders, log_appends, is_of_second_pass)
-  TINE_ADDED_FIELDS(tasks, advanced_in, pack_holders, serial, bytes)
+  TINE_ADDED_FIELDS(tasks, advanced_in, pack_holders, serial, bytes, copies)
   bool operator==(const ProgressPlace&) const = default;
 };
 

@@ -44,8 +44,15 @@ void RunIndex::Set(const StoredEntry& stored) {
   const RunEntry& entry = stored.entry;
   if (const auto known = rows_.find(entry.id); known != rows_.end() && known->second.revision == stored.revision)
     return;
+  // A running job's entry is written again and again, and names its holders in the lives in which it began.
+  std::vector<Holders> credited;
+  if (const auto known = rows_.find(entry.id);
+      known != rows_.end() && entry.stage == RunStage::kOpen && known->second.digest == ShareDigestOf(entry)) {
+    for (const IndexedPart& part : known->second.parts) credited.push_back(part.holders->first);
+  }
   Erase(entry.id);
   if (entry.stage == RunStage::kRemoved) return;
+  if (entry.stage == RunStage::kOpen && entry.progress) progress_[entry.id] = entry.progress->copies;
   Row row{.revision = stored.revision,
           .digest = ShareDigestOf(entry),
           .lifetime = entry,
@@ -66,6 +73,10 @@ void RunIndex::Set(const StoredEntry& stored) {
     if (!is_held) continue;
     row.parts.push_back({.file = ShortHashOf(part.file.root, NodesOf(part.holders))});
     holders.push_back(part.holders);
+    if (credited.size() != entry.parts.size()) continue;
+    for (const Member& life : credited[holders.size() - 1]) {
+      if (life.incarnation != kUnproven) Credit(life, holders.back());
+    }
   }
   if (entry.binned) ++bin_size_.runs, bin_size_.bytes += row.bytes;
   usage_.Add(row.owner->user, row.charge);
@@ -79,6 +90,7 @@ void RunIndex::Erase(RunId run) {
   usage_.Remove(row.mapped().owner->user, row.mapped().charge);
   Unlink(run, row.mapped());
   lacking_.erase(run);
+  progress_.erase(run);
 }
 
 void RunIndex::Link(RunId run, Row& row, std::vector<Holders> holders) {
@@ -206,7 +218,12 @@ RunIndex::Backlog RunIndex::FindNeedy(const ClusterView& view, const std::set<No
 }
 
 std::uint64_t RunIndex::CountShort(const ClusterView& view) const {
-  return RunsWith([&](const Holders& holders) { return IsShortOfCopies(holders, view); }).size();
+  const auto lacks_copy = [&](const Holders& holders) { return CopiesOf(holders, view).proven < view.copies(); };
+  std::vector<RunId> running;
+  for (const auto& [run, copies] : progress_) {
+    if (std::ranges::any_of(copies, lacks_copy)) running.push_back(run);
+  }
+  return RunsWith([&](const Holders& holders) { return IsShortOfCopies(holders, view); }, std::move(running)).size();
 }
 
 std::vector<RunId> RunIndex::FindDue(const Retention& retention, std::chrono::milliseconds now) const {

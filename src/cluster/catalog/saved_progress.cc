@@ -22,6 +22,16 @@ Result<SavedProgress> SavedProgress::Load(BlobSource& source, const FileRef& fil
   return Decode<SavedProgress>(ByteView(bytes).subspan(1), "a run's progress");
 }
 
+std::vector<FileRef> SavedProgress::Files() const {
+  std::vector<FileRef> files = Manifest{.record = published.record, .input_log = packs}.Files();
+  if (quick_answers.size > 0) files.push_back(quick_answers);
+  std::set<FileRef> named(files.begin(), files.end());
+  for (const ShownPiece& piece : published.shown) {
+    if (named.insert(piece.bytes).second) files.push_back(piece.bytes);
+  }
+  return files;
+}
+
 Result<> SavedProgress::VisitPacks(BlobSource& source, const PackVisitor& visit) const {
   const Bytes list = TRY(FileReader(source, packs).ReadAll());
   Decoder decoder(list);
@@ -78,12 +88,7 @@ Result<std::vector<FileRef>> ProgressWriter::Write(const Published& published,
   SavedProgress progress{published, TRY(WriteFile(sink, list_)), std::move(holders)};
   progress.quick_answers = TRY(std::move(answers).Finish());
   progress.cpu_shares = cpu_shares;
-  std::vector<FileRef> files = Manifest{.record = published.record, .input_log = progress.packs}.Files();
-  if (progress.quick_answers.size > 0) files.push_back(progress.quick_answers);
-  std::set<FileRef> named(files.begin(), files.end());
-  for (const ShownPiece& piece : published.shown) {
-    if (named.insert(piece.bytes).second) files.push_back(piece.bytes);
-  }
+  std::vector<FileRef> files = progress.Files();
   files.push_back(TRY(WriteFile(sink, Encode(kProgressVersion, progress))));
   return files;
 }

@@ -20,6 +20,8 @@ struct SavedProgress {
   TINE_ADDED_FIELDS(quick_answers, cpu_shares)
 
   static Result<SavedProgress> Load(BlobSource& source, const FileRef& file);
+  // All that it names but its packs.
+  std::vector<FileRef> Files() const;
   using PackVisitor = std::function<Result<>(PackContents contents, std::span<const Member> holders)>;
   Result<> VisitPacks(BlobSource& source, const PackVisitor& visit) const;
   Result<std::vector<schedule::Finished>> ReadQuickAnswers(BlobSource& source) const;

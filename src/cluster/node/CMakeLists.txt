@@ -5,7 +5,7 @@ tine_library(node
           disk_watcher.cc diagnoses.cc gauge.cc indexer.cc lead.cc lead_choice.cc lead_log.cc leads.cc
           log_folder.cc mend.cc node.cc peer_service.cc peers.cc pull.cc repairer.cc
           reseater.cc roles.cc run_finder.cc scrubber.cc steward.cc succession.cc task_services.cc user_service.cc
-          pack_saver.cc progress_keeper.cc progress_source.cc recorder.cc room.cc run_packs.cc run_quota.cc transient_replays.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc
+          pack_saver.cc progress_caretaker.cc progress_keeper.cc progress_source.cc recorder.cc room.cc run_packs.cc run_quota.cc transient_replays.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc
           access.cc log_witnesses.cc owners.cc relay_guard.cc tombstone_mover.cc
           transient_link.cc transient_node.cc transient_registry.cc transient_roles.cc view_of.cc
           digest_cache.cc digester.cc reminders.cc computation_tests.cc

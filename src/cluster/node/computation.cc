@@ -7,6 +7,7 @@
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/computation_tests.h"
+#include "cluster/node/progress_caretaker.h"
 #include "cluster/node/room.h"
 #include "cluster/node/task_services.h"
 #include "execute/task/test_list.h"
@@ -99,10 +100,13 @@ Computation::Computation(const Catalog& catalog, const RunEntry& entry, std::uni
 Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
                                                         bool head_start, Hooks hooks, const AwaitTurn& await_turn,
                                                         const std::stop_token& stop) {
+  std::jthread caretaker = LookAfterProgress(catalog, hooks.entry);
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, hooks.log, stop));
   if (entry.progress) AwaitProgress(catalog, *entry.progress, hooks, stop);
   TRY(await_turn(stop));
+  caretaker = {};
+  const std::optional<ProgressPlace> progress = hooks.entry.read().progress;
   RunTicket ticket = TicketFor(entry, head_start);
   const JobSpec job = TRY(FetchJob(catalog, entry, stop));
   ticket.job = job;
@@ -120,7 +124,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   run->RestoreCancelled(log->ListCancelledTests());
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(log), std::move(run), std::move(hooks)));
-  if (entry.progress) TRY(computation->TakeOver(*entry.progress, stop));
+  if (progress) TRY(computation->TakeOver(*progress, stop));
   return computation;
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/catalog/upkeep.h"
 #include "cluster/node/computation_tests.h"
 #include "cluster/node/memory_pause.h"
+#include "cluster/node/progress_caretaker.h"
 #include "cluster/node/room.h"
 #include "runs/run/run_id.h"
 
@@ -22,6 +23,7 @@ constexpr std::uint64_t kMostLeadsWithoutProgress = 100;
 constexpr unsigned kTriesAtLostFile = 10;
 
 constexpr std::uint32_t kMostSecondsBetweenTriesAtAbort = 30;
+constexpr auto kBetweenTriesForRoom = 2s;
 
 // In a row, though it could read between them.
 constexpr unsigned kLostWritesBeforeRelief = 3;
@@ -166,6 +168,7 @@ Result<RunEntry> Lead::Claim() {
   }));
   const std::lock_guard lock(mutex_);
   if (known_.entry.epoch != epoch_) return Fail(ErrorKind::kCancelled, "a later epoch has begun");
+  if (known_.entry.stage >= RunStage::kSettled) return Fail(ErrorKind::kCancelled, "it had already ended");
   start_ = After(0s) - std::max(now.earliest - known_.entry.start_time, 0ms);
   spdlog::info("run {}: leading it in epoch {}", ToString(run_), std::to_underlying(epoch_));
   return known_.entry;
@@ -237,7 +240,8 @@ Computation::Hooks Lead::ComputationHooks() {
                     .write = std::bind_front(&Lead::WriteOpen, this),
                     .leave_full_disk = leave_full_disk,
                     .start_again = start_again,
-                    .on_stored = check_quota},
+                    .on_stored = check_quota,
+                    .sent = sent_progress_},
           .may_await = std::bind_front(&Lead::MayAwait, this)};
 }
 
@@ -279,7 +283,11 @@ Result<> Lead::RecordAbort(const Error& why) {
   const RunStatus status = StatusAfter(why);
   is_recording_abort_ = true;
   Error failure;
-  if (const RunEntry entry = known().entry; !computation() && entry.progress) {
+  // An earlier lead's tasks may still be running. They are to be stopped, and tests keep what they have written.
+  const auto may_have_tasks = [&](const RunEntry& entry) {
+    return status == RunStatus::kAborted && entry.epoch > Epoch{1} && (entry.cancelled || entry.spec.test_count > 0);
+  };
+  if (const RunEntry entry = known().entry; !computation() && (entry.progress || may_have_tasks(entry))) {
     const auto started = Computation::StartToAbort(catalog_, engine_, entry, ComputationHooks(), life_.get_token());
     started ? SetComputation(*started) : void(failure = started.error());
   }
@@ -287,7 +295,7 @@ Result<> Lead::RecordAbort(const Error& why) {
   if (const auto running = computation()) {
     Recorder recorder(catalog_, **running, start_, RecorderHooks(), life_.get_token());
     // A full disk might take a record that leaves out whatever is in no pack.
-    const bool may_move = status == RunStatus::kAborted && known().entry.progress;
+    const bool may_move = status == RunStatus::kAborted && (known().entry.progress || (*running)->has_stopped_tests());
     const bool is_full = catalog_.vault.FreeBytes() < kLeastUsefulBytes;
     if (const auto next = may_move && is_full ? FindRoomierLead() : std::nullopt) return HandOverAbort(why, *next);
     Result<> recorded = recorder.RecordAbort(why);
@@ -308,7 +316,13 @@ Result<> Lead::RecordAbort(const Error& why) {
     const bool lacks_blob =
         recorded.error().kind == ErrorKind::kNotFound && recorded.error().code != ErrorCode::kPackLost;
     if (lacks_blob && known().entry.must_keep_progress()) return PassOnAbort(why, recorded.error());
-    const Result<> less = recorder.RecordLessOfAbort(why, recorded.error());
+    Result<> less = recorder.RecordLessOfAbort(why, recorded.error());
+    // It is the other nodes' disks that refuse, so no other lead would do better.
+    while (!less && less.error().kind == ErrorKind::kAbort && known().entry.must_keep_progress() &&
+           !NeedsRoomForAbort() && !over()) {
+      SayWait("room on enough disks to record its abort, which keeps its saved tasks; make room, or `tine rm` the run");
+      if (Sleep(kBetweenTriesForRoom, life_.get_token())) less = recorder.RecordLessOfAbort(why, recorded.error());
+    }
     if (less || over()) return less;
     failure = less.error();
     (*running)->StopSaving();
@@ -379,7 +393,10 @@ Result<> Lead::StandBack(const Error& why) {
   if (time_left) *time_left -= std::chrono::floor<std::chrono::milliseconds>(std::max(After(0s), start_) - start_);
   const Epoch epoch = known_.entry.epoch;
   lock.unlock();
-  Sleep(PauseForMemory(std::to_underlying(run_), std::to_underlying(epoch), time_left), work_.get_token());
+  {
+    const std::jthread caretaker = LookAfterProgress(catalog_, ComputationHooks().entry);
+    Sleep(PauseForMemory(std::to_underlying(run_), std::to_underlying(epoch), time_left), work_.get_token());
+  }
   return HandOver(/*counts=*/false, std::nullopt);
 }
 
@@ -580,17 +597,22 @@ Result<std::shared_ptr<Computation>> Lead::computation() const {
   return computation_;
 }
 
+bool Lead::HasNothingToShow() const {
+  const std::lock_guard lock(mutex_);
+  const RunEntry& entry = known_.entry;
+  return !computation_ && entry.stage == RunStage::kOpen && entry.epoch <= Epoch{1} && !entry.progress;
+}
+
 Result<RunRecord> Lead::Show() const {
   if (const std::optional<std::string> what = waiting_for()) {
     return RunRecord{.status = RunStatus::kRunning, .reason = "it waits for " + *what};
   }
-  // Before its first lead has begun, nothing is all that there is.
-  if (!computation() && known().entry.epoch <= Epoch{1}) return RunRecord{.status = RunStatus::kRunning};
+  if (HasNothingToShow()) return RunRecord{.status = RunStatus::kRunning};
   return TRY(computation())->Show();
 }
 
 Result<std::optional<TestLogs>> Lead::ShowTestLogs(std::uint32_t number) const {
-  if (!computation() && known().entry.epoch <= Epoch{1} && !known().entry.progress) return std::nullopt;
+  if (HasNothingToShow()) return std::nullopt;
   return TRY(computation())->ShowTestLogs(number, work_.get_token());
 }
 

@@ -59,6 +59,8 @@ class Lead {
   bool HasTimedOutLocked(Deadline now) const;
   // Whether the disk is too full for the record of an abort, which would cost the run its saved tasks.
   bool NeedsRoomForAbort() const;
+  // Its first lead has yet to begin.
+  bool HasNothingToShow() const;
   void SetComputation(std::shared_ptr<Computation> computation);
   Result<> RecordAbort(const Error& why);
   // For an abort that this lead has failed to record. The next begins afresh, from the saved progress.
@@ -93,6 +95,7 @@ class Lead {
   std::atomic<bool> is_recording_abort_ = false;
 
   RunQuota quota_{catalog_};
+  const std::shared_ptr<ProgressKeeper::Sent> sent_progress_ = std::make_shared<ProgressKeeper::Sent>();
 
   std::stop_source life_;  // Stopped when the run is settled, removed or another's.
   std::stop_source work_;  // Stopped then too, or to abort the run.

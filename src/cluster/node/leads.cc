@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr auto kTickInterval = 200ms;
 constexpr std::size_t kMaxWaitingPerUser = 2000;
 constexpr std::size_t kMostRecovering = 1000;
+// Later news of a run that has ended finds that out from etcd. If that has gone back, the steward tells of it again.
+constexpr auto kMemoryOfEnd = 10s;
+constexpr std::size_t kMostEnded = 1000;
 
 // Enough that the slots stay busy while some runs are starting or being saved.
 LeadQueue::Limits LimitsFor(unsigned slots, std::uint64_t memory_bytes) {
@@ -67,6 +70,9 @@ void Leads::Learn(const StoredEntry& news) {
     return lead->Learn(news);
   }
   if (entry.lead.node != catalog_.peers.self() || entry.stage >= RunStage::kSettled) return;
+  const auto is_later = [&](const Ended& one) { return one.run == entry.id && one.version > entry.version; };
+  while (!ended_.empty() && Passed(ended_.front().until)) ended_.pop_front();
+  if (std::ranges::any_of(ended_, is_later)) return;  // It was sent before the run's end.
   const RunSpec& spec = entry.spec;
   const LeadQueue::Place place{spec.user, entry.status != RunStatus::kQueued, spec.priority, spec.submit_time,
                                BytesOfJob(entry, limits_.memory_bytes)};
@@ -155,7 +161,12 @@ Result<> Leads::AwaitTurn(RunId run, const std::stop_token& stop) {
 }
 
 void Leads::ForgetLocked(RunId run) {
-  if (!turns_.extract(run).mapped().place_to_take) queue_.Remove(run);
+  const Turn turn = std::move(turns_.extract(run).mapped());
+  if (!turn.place_to_take) queue_.Remove(run);
+  if (const RunEntry last = turn.lead->known().entry; last.stage >= RunStage::kSettled) {
+    ended_.push_back({run, last.version, After(kMemoryOfEnd)});
+    if (ended_.size() > kMostEnded) ended_.pop_front();
+  }
   StartDueLocked();
 }
 

@@ -37,6 +37,12 @@ class Leads {
     Deadline last_change = last_news;
   };
 
+  struct Ended {
+    RunId run{};
+    std::uint64_t version = 0;
+    Deadline until;
+  };
+
   void Refuse(const StoredEntry& stored);
   void Inquire(std::vector<RunId> runs);
   void StartDueLocked();
@@ -53,6 +59,7 @@ class Leads {
   mutable std::mutex mutex_;
   LeadQueue queue_;
   std::map<RunId, Turn> turns_;
+  std::deque<Ended> ended_;  // Lately, the oldest first.
 
   Wakeup wakeup_;
   WorkerPool chores_;

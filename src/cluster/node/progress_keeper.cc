@@ -38,18 +38,24 @@ ProgressKeeper::ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHoo
 
 Result<SavedProgress> ProgressKeeper::Load(const ProgressPlace& place, BlobSource& source) {
   SavedProgress saved = TRY(SavedProgress::Load(source, place.file));
-  saved_files_ = Manifest{.record = saved.published.record}.Files();
-  saved_files_.insert(saved_files_.end(), {saved.packs, saved.quick_answers, place.file});
-  for (const ShownPiece& piece : saved.published.shown) saved_files_.push_back(piece.bytes);
+  NoteMayBeNamed(saved.Files());
+  NoteMayBeNamed({&place.file, 1});
   TRY(saved.VisitPacks(source, [&](const PackContents& contents, std::span<const Member> holders) {
     packs_.Add(contents, holders);
     return Result<>();
   }));
   for (const PackContents& contents : packs_.List(writer_.pack_count()).first) AddPack(contents);
   const std::vector<schedule::Finished> quick_answers = TRY(saved.ReadQuickAnswers(source));
+  const schedule::Indexes short_of_copies = packs_.ChildrenShortOfCopies();
   const MutexLock lock(mutex_);
-  saved_children_ = writer_.WholeChildren(quick_answers);
+  saved_children_ = writer_.WholeChildren(quick_answers) - short_of_copies;
   return saved;
+}
+
+void ProgressKeeper::NoteMayBeNamed(std::span<const FileRef> files) const {
+  std::set<FileRef> all(files.begin(), files.end());
+  all.insert(entry_.sent->files.begin(), entry_.sent->files.end());
+  entry_.sent->files.assign(all.begin(), all.end());
 }
 
 // Its user is charged for what the run's record will keep, and that has a pack only for a file which no earlier one
@@ -135,7 +141,7 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
     const bool is_wanted = wanted_ > shown_ || asked > saves_granted_;
     mutex_.unlock();
     const Deadline now = After(0s);
-    const Deadline due = ended + PauseAfterSave(now - start_, took, is_wanted || HoldsUpDrain());
+    const Deadline due = ended + PauseAfterSave(now - start_, took, is_wanted || HoldsUpDrain() || HasMoved());
     pause = now < due ? std::min(due - now, kRound) : kRound;
     if (now < due || !(is_wanted || IsOutOfDate())) continue;
     has_changed_ = false;
@@ -166,6 +172,15 @@ bool ProgressKeeper::HoldsUpDrain() const {
          std::ranges::any_of(packs_.NeededNodes(), is_leaving);
 }
 
+// Whether the copies that the entry names are not those that there are, or should be. It then counts as short of some.
+bool ProgressKeeper::HasMoved() {
+  const std::optional<ProgressPlace> place = entry_.read().progress;
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  const auto is_gone = [&](const Member& holder) { return !view->IsLive(holder); };
+  const auto has_gone = [&](const std::vector<Member>& set) { return std::ranges::any_of(set, is_gone); };
+  return place && !lacks_holders_ && std::ranges::any_of(place->copies, has_gone);
+}
+
 bool ProgressKeeper::IsOutOfDate() {
   if (const auto place = entry_.read().progress; place && place->pack_holders != packs_.NeededNodes()) return true;
   if (published_ != saved_count_ || is_behind()) return true;
@@ -178,6 +193,7 @@ Result<> ProgressKeeper::Save(const std::stop_token& stop) {
   // In this order, so that the snapshot says what the packs rest on too.
   const std::uint64_t packs_version = packs_.version();
   const std::vector<NodeId> pack_holders = packs_.NeededNodes();
+  const std::vector<std::vector<Member>> pack_copies = packs_.CopySets();
   auto [fresh, holders] = packs_.List(writer_.pack_count());
   const schedule::Indexes short_of_copies = packs_.ChildrenShortOfCopies();
   auto tails = std::make_unique<Hold>(catalog_.vault);
@@ -196,10 +212,13 @@ Result<> ProgressKeeper::Save(const std::stop_token& stop) {
   proposed.progress = {.file = files.back(),
                        .log_appends = snapshot.log_appends,
                        .pack_holders = pack_holders,
-                       .serial = {proposed.epoch, ++sent_count_},
+                       .serial = {proposed.epoch, ++entry_.sent->count},
                        .bytes = stored_bytes_};
   ProgressPlace place = *proposed.progress;
-  place.holders = Copy(proposed, files, stop);
+  const std::vector<Member> kept = Copy(proposed, files, stop);
+  place.holders = NodesOf(kept);
+  place.copies = pack_copies;
+  place.copies.push_back(kept);
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   const bool is_short = place.holders.size() < catalog_.peers.view()->copies();
   if (is_short && !TRY(catalog_.vault.Lacking(files)).empty()) {
@@ -215,12 +234,10 @@ Result<> ProgressKeeper::Save(const std::stop_token& stop) {
   place.advanced_in = place.tasks > before.tasks ? known.epoch : before.advanced_in;
   TRY(entry_.write([&](RunEntry& entry) {
     entry.progress = place;
-    // A write that seems to fail may yet be applied.
-    std::ranges::copy_if(files, std::back_inserter(saved_files_),
-                         [&](const FileRef& file) { return std::ranges::count(saved_files_, file) == 0; });
+    NoteMayBeNamed(files);  // A write that seems to fail may yet be applied.
     entry.shown_appends = std::max(entry.shown_appends, snapshot.log_appends);  // For a lead before 0.7.0.
   }));
-  saved_files_ = files;
+  entry_.sent->files = files;
   if (std::exchange(saved_tasks_, writer_.task_count()) != writer_.task_count()) {
     spdlog::info("run {}: its progress is saved, with {} tasks in packs", ToString(known.id), saved_tasks_);
   }
@@ -237,23 +254,23 @@ Result<> ProgressKeeper::Save(const std::stop_token& stop) {
 }
 
 // The holders keep `entry` too, so that they can say where all this is if etcd forgets.
-std::vector<NodeId> ProgressKeeper::Copy(RunEntry entry, const std::vector<FileRef>& files,
+std::vector<Member> ProgressKeeper::Copy(RunEntry entry, const std::vector<FileRef>& files,
                                          const std::stop_token& stop) {
   Errand errand(catalog_.peers, stop);
-  std::vector<NodeId> kept;
+  std::vector<Member> kept;
   Failures failures;
   for (unsigned placings = 0; placings < kMostPlacings; ++placings) {
     const std::vector<Member> holders = packs_.PlaceRecord(failures);
     std::vector<NodeId> nodes = NodesOf(holders);
-    std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(kept, node) > 0; });
+    std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(kept, node, &Member::node) > 0; });
     if (nodes.empty() || kept.size() >= kCopies) break;
     entry.progress->holders = nodes;
-    entry.progress->holders.insert(entry.progress->holders.end(), kept.begin(), kept.end());
-    const KeepPacks request{entry, files, holders, {catalog_.peers.self()}, /*is_progress=*/true, saved_files_};
+    for (const Member& holder : kept) entry.progress->holders.push_back(holder.node);
+    const KeepPacks request{entry, files, holders, {catalog_.peers.self()}, /*is_progress=*/true, entry_.sent->files};
     const auto replies = errand.AskAll(nodes, request);
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (replies[i] && replies[i]->empty()) {
-        kept.push_back(nodes[i]);
+        kept.push_back(*std::ranges::find(holders, nodes[i], &Member::node));
       } else {
         failures[nodes[i]] = replies[i] ? Error() : replies[i].error();
       }

@@ -25,12 +25,18 @@ class ProgressKeeper {
     CpuShares cpu_shares;
   };
   using TakeSnapshot = std::function<Result<Snapshot>(BlobSink&)>;
+  // What a lead has sent to the holders. It may have several keepers, one after another.
+  struct Sent {
+    std::uint64_t count = 0;
+    std::vector<FileRef> files;  // Of whichever progress etcd may name.
+  };
   struct EntryHooks {
     std::function<RunEntry()> read;                                        // As it was last seen.
     std::function<Result<>(const std::function<void(RunEntry&)>&)> write;  // If it is still open, and this lead's.
     std::function<void()> leave_full_disk;  // Gives the run to a lead that has room, if there is one.
     std::function<void()> start_again;      // Gives it to any new lead, since this one's vault has dropped its text.
     std::function<void(std::uint64_t bytes)> on_stored;  // Is told now and then what the run takes. May be empty.
+    std::shared_ptr<Sent> sent;
   };
 
   ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);
@@ -61,12 +67,14 @@ class ProgressKeeper {
 
  private:
   void AddPack(const PackContents& contents);
+  void NoteMayBeNamed(std::span<const FileRef> files) const;
   void Start() REQUIRES(mutex_);
   void Run(const std::stop_token& stop);
   bool IsOutOfDate();
   bool HoldsUpDrain() const;
+  bool HasMoved();
   Result<> Save(const std::stop_token& stop);
-  std::vector<NodeId> Copy(RunEntry entry, const std::vector<FileRef>& files, const std::stop_token& stop);
+  std::vector<Member> Copy(RunEntry entry, const std::vector<FileRef>& files, const std::stop_token& stop);
 
   const Catalog& catalog_;
   RunPacks& packs_;
@@ -84,12 +92,10 @@ class ProgressKeeper {
   ProgressWriter writer_;
   std::size_t saved_tasks_ = 0;
   Count saved_count_ = 0;
-  std::uint64_t sent_count_ = 0;
   std::unordered_set<std::size_t> packed_files_;  // By the start of their hashes.
   std::uint64_t charged_pack_bytes_ = 0;
   std::uint64_t stored_bytes_ = 0;
   LogGeneration saved_log_;
-  std::vector<FileRef> saved_files_;
   std::unique_ptr<Hold> saved_tails_;  // Of `last_saved_`.
   std::vector<Member> placed_on_;      // Where the last save should have gone.
 

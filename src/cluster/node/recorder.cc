@@ -122,7 +122,10 @@ Result<> Recorder::RecordAbort(const Error& why) {
   for (unsigned losses = 1;; ++losses) {
     salvage_ = TRY(computation_.SaveSalvage(why, catalog_.vault.FreeBytes(), stop_));
     if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
-    if (salvage_->packs.empty() && !IsFull(catalog_.vault)) computation_.run().End();
+    // Or they may be needed by the next lead, for what its stopped tests have left.
+    if (salvage_->packs.empty() && !computation_.has_stopped_tests() && !IsFull(catalog_.vault)) {
+      computation_.run().End();
+    }
     const Result<> done = Record(*salvage_);
     if (done || done.error().code != ErrorCode::kPackLost || losses == kMostLossesOfPacks) return done;
   }

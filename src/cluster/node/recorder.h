@@ -24,7 +24,7 @@ class Recorder {
 
   // It waits for nodes and for room, as long as that may help and no other lead would do better.
   Result<> RecordAnswer(const TaskResult& root);
-  // This one makes do with the copies that it gets. It waits only briefly, unless the run must keep its progress.
+  // Unless the run must keep its progress, this one makes do with the copies that it gets, and waits only briefly.
   Result<> RecordAbort(const Error& why);
   // If that has failed, and no other lead would do better: the disks may have room for less, if not for less than
   // was saved.

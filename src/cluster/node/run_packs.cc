@@ -73,6 +73,11 @@ std::vector<NodeId> RunPacks::NeededNodes() const {
   return ledger_.NeededNodes();
 }
 
+std::vector<std::vector<Member>> RunPacks::CopySets() const {
+  const MutexLock lock(mutex_);
+  return ledger_.CopySets();
+}
+
 std::uint64_t RunPacks::version() const {
   const MutexLock lock(mutex_);
   return ledger_.version();
@@ -88,7 +93,8 @@ schedule::Indexes RunPacks::ChildrenShortOfCopies() const {
   schedule::Indexes children;
   const MutexLock lock(mutex_);
   for (const PackLedger::Entry& entry : ledger_.entries()) {
-    if (entry.holders.size() >= copies) continue;
+    const std::vector<NodeId> nodes = NodesOf(entry.holders);  // One may be there in two lives.
+    if (std::set(nodes.begin(), nodes.end()).size() >= copies) continue;
     for (const TaskId& task : entry.contents.tasks) {
       if (task.empty() || task.is_root() || ledger_.FindPackOf(task) != &entry) continue;
       children.add(TaskId::FirstTryOf(task.AncestorAt(1).number()));

@@ -21,6 +21,7 @@ class RunPacks : public SavedTasks {
   std::vector<Member> record_holders() const;
   std::vector<NodeId> nodes() const;
   std::vector<NodeId> NeededNodes() const;
+  std::vector<std::vector<Member>> CopySets() const;
   std::uint64_t version() const;
   std::uint64_t size_bytes() const;  // Of one copy of each.
   // The root's children of which some task is in a pack that lacks a copy.

@@ -158,6 +158,11 @@ void RunningTests::KeepParting(ViewsOfTests views) {
   parting_.merge(views);
 }
 
+bool RunningTests::has_parting() {
+  const MutexLock lock(mutex_);
+  return !parting_.empty();
+}
+
 Result<> RunningTests::AddTo(Salvage& salvage) {
   const MutexLock lock(mutex_);
   is_aborted_ = true;

@@ -43,6 +43,7 @@ class RunningTests {
   // The same in two steps, for a lead that has no RunningTests yet.
   static TestLook PartingLook(std::uint64_t running_tasks);
   void KeepParting(ViewsOfTests views);
+  bool has_parting();
   // Adds what those and readers have been shown to its unfinished tests. No more of them is shown from then on.
   Result<> AddTo(Salvage& salvage);
 

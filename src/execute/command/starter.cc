@@ -16,6 +16,7 @@
 #include "abi/host_call.h"
 #include "execute/command/starter.h"
 #include "execute/sandbox/monitor/filter_program.h"
+#include "execute/sandbox/outside_signals.h"
 
 namespace tine {
 namespace {
@@ -87,6 +88,12 @@ void VolunteerForOomKiller() {
   if (file >= 0) HostCall(SYS_write, file, +"1000", 4);
 }
 
+// All signals are blocked until the kernel has taken those that it uses.
+void IgnoreOutsideSignals() {
+  static constexpr long kIgnore[4] = {1};  // Linux's own form of a sigaction, with SIG_IGN.
+  for (const int signal : kOutsideSignals) Must(HostCall(SYS_rt_sigaction, signal, +kIgnore, 0, sizeof(long)));
+}
+
 void Seal() {
   const sock_fprog program = {kFilter.size, const_cast<sock_filter*>(kFilter.program)};
   Must(HostCall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1), StarterExit::kCannotFilter);
@@ -97,6 +104,7 @@ void Seal() {
 
 extern "C" [[noreturn, gnu::force_align_arg_pointer]] void _start() {
   DieWithNode();
+  IgnoreOutsideSignals();
   Must(HostCall(SYS_prctl, PR_SET_NAME, +"tine-command"));
   Must(HostCall(SYS_prctl, PR_SET_TSC, PR_TSC_SIGSEGV));
   static constexpr rlimit kNoCore = {1, 1};  // Linux pipes a core dump to a program unless the limit is 1.

@@ -28,6 +28,7 @@ void Handle(void (*handler)(int)) {
 
 Interruption::Interruption() {
   sem_init(&interrupted, /*pshared=*/0, /*value=*/0);
+  for (const int warning : {SIGUSR1, SIGUSR2}) std::signal(warning, SIG_IGN);
   Handle([](int number) {
     latest_signal = number;
     sem_post(&interrupted);

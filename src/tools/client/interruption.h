@@ -6,7 +6,7 @@
 namespace tine {
 
 // While this lives, the first SIGINT, SIGTERM or SIGHUP requests a stop, and a second one ends the process.
-// There can be only one at a time.
+// SIGUSR1 and SIGUSR2, by which Slurm warns of a time limit, are ignored. There can be only one at a time.
 class Interruption {
  public:
   Interruption();

@@ -9,6 +9,7 @@
 #include <initializer_list>
 
 #include "execute/sandbox/monitor/monitor.h"
+#include "execute/sandbox/outside_signals.h"
 
 namespace tine::monitor {
 namespace {
@@ -64,8 +65,7 @@ void TakeSignals() {
   for (int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS}) {
     SetAction(signal, reinterpret_cast<long>(&OnSignal));
   }
-  // A terminal, or Slurm, sends these to the whole process group. What they mean is for the node to decide.
-  for (int signal : {SIGINT, SIGQUIT, SIGHUP, SIGUSR1, SIGUSR2}) SetAction(signal, reinterpret_cast<long>(SIG_IGN));
+  for (int signal : kOutsideSignals) SetAction(signal, reinterpret_cast<long>(SIG_IGN));
   if (control.traced) SetAction(SIGINT, reinterpret_cast<long>(&OnSignal), SA_RESTART);
   SetAction(SIGPROF, reinterpret_cast<long>(&OnSignal), SA_RESTART);
   const std::uint64_t none = 0;
