@@ -51,9 +51,21 @@ TEST(Proposal, AnAbortIsNotLeftToALeadThatMayBeCutOff) {
   EXPECT_TRUE(CarryOut(entry, view, unreached));
   entry.progress.emplace();
   EXPECT_EQ(CarryOut(entry, view, unreached).error().kind, ErrorKind::kUnavailable);
-  EXPECT_TRUE(CarryOut(entry, view, {{NodeId{1}, kDiskFull}, {NodeId{2}, kSilent}}));
+  EXPECT_TRUE(CarryOut(entry, view, {{NodeId{2}, kSilent}}));
   view.live.erase(NodeId{1});
-  EXPECT_TRUE(CarryOut(entry, view, unreached));
+  EXPECT_TRUE(CarryOut(entry, view, {}));
+  EXPECT_FALSE(CarryOut(entry, view, unreached));
+}
+
+// L3001.
+TEST(Proposal, AnAbortWaitsForRoomForEveryCopyOfWhatWasShown) {
+  RunEntry entry = AnsweredRun(RunStage::kRecorded);
+  entry.status = RunStatus::kAborted;
+  const Failures full = {{NodeId{1}, kDiskFull}};
+  EXPECT_TRUE(CarryOut(entry, ViewOf(3), full));
+  entry.progress.emplace();
+  EXPECT_EQ(CarryOut(entry, ViewOf(3), full).error().kind, ErrorKind::kAbort);
+  EXPECT_EQ(CarryOut(entry, ViewOf(4), full)->results()->holders.size(), kCopies);
 }
 
 TEST(Proposal, AHolderThatRestartsOnTheWayProvesItsShareAgain) {

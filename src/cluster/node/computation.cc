@@ -136,8 +136,8 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
   // The last lead may have been lost before it had recorded these.
   ViewsOfTests parting;
   if (entry.spec.test_count > 0 && entry.level >= kLevelOfCommands) {
-    parting = LookAtTestsOn(catalog.peers, entry.id, WithSelf(run->Workers(), catalog), std::nullopt,
-                            RunningTests::PartingLook(run->progress().running));
+    parting = RunningTests::Part(std::bind_front(LookAtTestsOn, std::ref(catalog.peers), entry.id),
+                                 WithSelf(run->Workers(), catalog), run->progress().running, entry.level, stop);
   }
   run->Halt();
   std::unique_ptr<LeadLog> opened =
@@ -317,7 +317,7 @@ void Computation::PrepareForAbort(const std::stop_token& stop) {
       for (const auto& [task, count] : reports[i]->forked) forked_[task] = std::max(forked_[task], count);
     }
   }
-  if (entry().level >= kLevelOfCommands && !stop.stop_requested()) tests_.TakePartingLooks(answering);
+  if (entry().level >= kLevelOfCommands && !stop.stop_requested()) tests_.TakePartingLooks(answering, stop);
 }
 
 Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
@@ -336,8 +336,8 @@ Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, 
 Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
   ReleaseResults();
   Salvage salvage = run_->Gather(stop);
-  TRY(tests_.AddTo(salvage));
-  if (std::ranges::any_of(salvage.ended, [](const Salvage::Child& child) { return !child.files.empty(); })) {
+  const auto has_files = [](const Salvage::Child& child) { return !child.files.empty(); };
+  if (std::ranges::any_of(salvage.ended, has_files) || tests_.has_whole_files()) {
     salvage.packed = CollectPacks(/*flush=*/true, TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   }
   StopSaving();  // So that nothing else writes through the builder's sink.
@@ -345,6 +345,7 @@ Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_b
   published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();
+  TRY(tests_.AddTo(salvage, {.sink = hold_}));
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
   const auto is_saved = [saved = progress_.saved_children()](std::uint32_t child) {
     return boost::icl::contains(saved, child);
@@ -407,7 +408,9 @@ Result<TestReply> Computation::ServeOnceSaved(const TestRequest& request) {
     return Fail(ErrorKind::kUnavailable, "too few nodes are up and have room to save more of the test's text");
   };
   TestReply reply = TRY(tests_.Serve(request, save));
-  if (reply.has_ended) TRY(AwaitSavedTest(request.number, After(kPatienceToShow)));
+  // A cancel does nothing either if this node has just ceased to lead the run.
+  const bool tells_of_end = request.kind == TestRequest::Kind::kCancel ? !reply.is_cancelled : reply.has_ended;
+  if (tells_of_end) TRY(AwaitSavedTest(request.number, After(kPatienceToShow)));
   return reply;
 }
 

@@ -13,6 +13,7 @@ ViewsOfTests LookAtTestsOn(Peers& peers, RunId run, std::span<const NodeId> node
   const auto size_of = [](const ViewOfTest& view) {
     std::uint64_t size_bytes = 0;
     for (const auto& [name, part] : view.files) size_bytes += part.file_bytes;
+    for (const auto& [name, file] : view.whole) size_bytes += file.size;
     return size_bytes;
   };
   ViewsOfTests all;
@@ -30,6 +31,10 @@ RunningTests::Hooks Computation::HooksForTests() {
   return {.look = std::bind_front(LookAtTestsOn, std::ref(catalog_.peers), id_),
           .log = std::bind_front(&LeadLog::BeginChain, log_.get()),
           .read_log = std::bind_front(&LeadLog::SaveLogOfTest, log_.get()),
+          .find_cancellation = std::bind_front(&LeadLog::FindCancellation, log_.get()),
+          .store = {[this] { return std::make_shared<Hold>(catalog_.vault); }, &catalog_.vault},
+          .free_bytes = std::bind_front(&Vault::FreeBytes, &catalog_.vault),
+          .level = entry().level,
           .was_joined = [this](std::uint32_t test) {
             return boost::icl::contains(engine::IndexesOf(published_.JoinedWithFiles()), test) ||
                    boost::icl::contains(progress_.saved_children(), test);

@@ -257,6 +257,11 @@ std::vector<std::uint32_t> LeadLog::ListCancelledTests() {
   return tine::ListCancelledTests(given_ ? *given_ : writer_.log());
 }
 
+std::optional<Cancellation> LeadLog::FindCancellation(std::uint32_t test) {
+  const std::lock_guard lock(mutex_);
+  return tine::FindCancellation(given_ ? *given_ : writer_.log(), test);
+}
+
 Result<Bytes> LeadLog::SaveLogOfTest(std::uint32_t test) {
   const std::lock_guard lock(mutex_);
   return tine::SaveLogOfTest(given_ ? *given_ : writer_.log(), test);

@@ -9,6 +9,7 @@
 #include "cluster/catalog/log_writer.h"
 #include "cluster/node/catalog.h"
 #include "cluster/node/wait_for_room.h"
+#include "execute/task/test_view.h"
 
 namespace tine {
 
@@ -38,6 +39,7 @@ class LeadLog {
   void Read(const ReadChain& request, Respond<ReadChain> respond);
   void Append(const AppendChain& request, Respond<AppendChain> respond);
   std::vector<std::uint32_t> ListCancelledTests();
+  std::optional<Cancellation> FindCancellation(std::uint32_t test);
   Result<Bytes> SaveLogOfTest(std::uint32_t test);
   // See RunningTests::Hooks::log. It blocks, and is kUnavailable if the chain is slow to become safe.
   Result<> BeginChain(const TaskId& chain, const std::optional<LogEntry>& entry);

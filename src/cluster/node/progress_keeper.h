@@ -36,7 +36,7 @@ class ProgressKeeper {
     std::function<void()> leave_full_disk;  // Gives the run to a lead that has room, if there is one.
     std::function<void()> start_again;      // Gives it to any new lead, since this one's vault has dropped its text.
     std::function<void(std::uint64_t bytes)> on_stored;  // Is told now and then what the run takes. May be empty.
-    std::shared_ptr<Sent> sent;
+    std::shared_ptr<Sent> sent = std::make_shared<Sent>();
   };
 
   ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);

@@ -4,12 +4,24 @@
 
 #include "compute/engine/attempt.h"
 #include "compute/engine/driver.h"
+#include "compute/engine/save_task.h"
 #include "runs/run/cancellations.h"
 
 namespace tine::engine {
 
 ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, const TestLook& look) {
   constexpr std::uint64_t kMostBytes = 96 << 20;
+  const std::shared_ptr<Site> site = FindSite(run);
+  if (!site) return {};
+  StoppedTests& stopped = site->stopped_tests;
+  if (look.kind == TestLook::Kind::kWhole) {
+    const auto ticket = Tell([&](schedule::Scheduler& scheduler) { return scheduler.ticket(run); });
+    if (!ticket) return {};
+    return stopped.Whole(std::to_underlying(ticket->epoch), [&](std::uint32_t test, std::vector<FileRef> files) {
+      if (!alone()) SaveFilesOfStoppedTest(*this, site, test, std::move(files));
+    });
+  }
+  const bool is_abort = look.kind == TestLook::Kind::kParting && !only;
   std::vector<std::pair<std::shared_ptr<Attempt>, std::shared_ptr<TestWindow::Question>>> asked;
   std::unique_lock lock(mutex_);
   for (const auto& [serial, attempt] : attempts_) {
@@ -18,17 +30,21 @@ ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, c
     asked.emplace_back(attempt, nullptr);
   }
   lock.unlock();
+  std::erase_if(asked, [&](const auto& one) { return is_abort && stopped.HasLately(one.first->id().task.number()); });
+  const std::uint64_t room_bytes = kMostBytes - (is_abort ? std::min(stopped.size_bytes(), kMostBytes) : 0);
   TestLook each = look;
-  each.most_bytes = std::min(look.most_bytes, kMostBytes / std::max<std::size_t>(asked.size(), 1));
+  each.most_bytes = std::min(look.most_bytes, room_bytes / std::max<std::size_t>(asked.size(), 1));
   for (auto& [attempt, question] : asked) question = attempt->test_window()->Ask(each);
   const auto give_up = std::chrono::steady_clock::now() + PatienceWith(look);
   ViewsOfTests views;
   for (const auto& [attempt, question] : asked) {
-    if (std::optional<ViewOfTest> view = attempt->test_window()->Await(question, give_up)) {
-      views.emplace(attempt->id().task.number(), *std::move(view));
-    }
+    const std::uint32_t test = attempt->id().task.number();
+    std::optional<ViewOfTest> view = attempt->test_window()->Await(question, give_up);
+    if (view && is_abort)
+      stopped.Add(test, *std::move(view), std::shared_ptr<TestWindow>(attempt, attempt->test_window()));
+    if (view && !is_abort) views.emplace(test, *std::move(view));
   }
-  return views;
+  return is_abort ? stopped.Parting() : views;
 }
 
 void Attempt::NameGivenUpTests(std::string& message) {

@@ -1,5 +1,6 @@
 #include "compute/engine/running_tests.h"
 
+#include "base/wakeup.h"
 #include "execute/task/coverage_sum.h"
 #include "runs/run/cancellations.h"
 
@@ -11,6 +12,10 @@ using Clock = std::chrono::steady_clock;
 
 // It stays in the memory of the lead and of the log's replicas until the run ends.
 constexpr std::uint64_t kMostBytesOfCancelled = 4 << 20;
+// Of the parting looks at all tests together. No reply of a worker's may be over 128 MiB.
+constexpr std::uint64_t kMostPartingBytes = 96 << 20;
+constexpr auto kPatienceWithWholeFiles = 20s;
+constexpr std::uint64_t kBytesAhead = 2 * TestLook::kMostBytes;
 constexpr int kPauseToCounting = 50;
 
 Result<TestReply> LookAtEnded(LedRun& run, std::uint32_t test, const TestLook& look) {
@@ -76,32 +81,52 @@ std::optional<ViewOfTest> RunningTests::Look(std::uint32_t test, const TestLook&
 }
 
 Result<TestReply> RunningTests::Show(std::uint32_t test, const TestLook& look, ViewOfTest view, const Save& save) {
-  // With the end of a long log at hand, its middle is never kept, so a reader of that need not wait for saves.
-  constexpr std::uint64_t kEndBytes = TestLook::kMostBytes / 2;
-  for (const auto& [name, offset] : look.offsets) {
-    const auto part = view.files.find(name);
-    if (part == view.files.end() || part->second.bytes.empty()) continue;
-    const std::uint64_t end = offset + part->second.bytes.size();
-    if (part->second.file_bytes < end + TestLook::kMostBytes) continue;
-    if (const MutexLock lock(mutex_); shown_.EndOf(test, name) >= end + kEndBytes) continue;
-    const TestLook ahead{.offsets = {{name, part->second.file_bytes - kEndBytes}}, .most_bytes = kEndBytes};
-    if (const std::optional<ViewOfTest> last = Look(test, ahead)) TRY(NoteShown(test, ahead, *last));
-  }
-  if (const std::optional<ShownText::Version> version = TRY(NoteShown(test, look, view))) {
-    const Result<> saved = save();
-    const MutexLock lock(mutex_);
-    if (saved) shown_.NoteSaved(test, *version);
-    if (!saved && !shown_.KeepSaved(test, look, view)) return std::unexpected(saved.error());
-  }
+  Result<std::optional<ShownText::Version>> version = NoteShown(test, look, view);
+  if (!version && version.error().kind != ErrorKind::kAbort) return std::unexpected(version.error());
+  if (version && !*version) return TestReply{std::move(view)};
+  if (version) TRY(LookAhead(test, look, view, **version));
+  const Result<> saved = version ? save() : Fail(ErrorKind::kUnavailable, "{}", version.error().message);
+  const MutexLock lock(mutex_);
+  if (saved) shown_.NoteSaved(test, **version);
+  if (!saved && !shown_.KeepSaved(test, look, view)) return std::unexpected(saved.error());
   return TestReply{std::move(view)};
 }
 
+// So that a reader who is far behind need not wait for a save at each piece.
+Result<> RunningTests::LookAhead(std::uint32_t test, const TestLook& look, const ViewOfTest& view,
+                                 ShownText::Version& version) {
+  for (const auto& [name, offset] : look.offsets) {
+    const auto part = view.files.find(name);
+    if (part == view.files.end()) continue;
+    const std::uint64_t far_enough = std::min(part->second.file_bytes, offset + kBytesAhead);
+    for (std::uint64_t gap = offset; true;) {
+      mutex_.lock();
+      const std::uint64_t earlier = std::exchange(gap, shown_.FindGap(test, name, gap));
+      const bool has_memory = shown_.bytes_in_memory() < kBytesAhead;
+      mutex_.unlock();
+      if (gap == earlier || gap >= far_enough || !has_memory) break;
+      const TestLook ahead{.offsets = {{name, gap}}, .most_bytes = std::min(far_enough - gap, TestLook::kMostBytes)};
+      const std::optional<ViewOfTest> more = Look(test, ahead);
+      const auto noted = more ? NoteShown(test, ahead, *more) : std::nullopt;
+      if (!noted && noted.error().kind != ErrorKind::kAbort) return std::unexpected(noted.error());
+      if (noted && *noted) version = **noted;
+    }
+  }
+  return {};
+}
+
+// kAbort if the disk has no room for more.
 Result<std::optional<ShownText::Version>> RunningTests::NoteShown(std::uint32_t test, const TestLook& look,
                                                                   const ViewOfTest& view) {
+  const std::uint64_t room_bytes = std::max(hooks_.free_bytes() / 2, TestLook::kMostBytes);
   const MutexLock lock(mutex_);
   // What the test leaves may have been settled since the view was taken.
   if (is_aborted_ || cancelling_ == test || run_.IsCancelled(test)) {
     return Fail(ErrorKind::kUnavailable, "the test is being stopped");
+  }
+  const auto has_bytes = [](const auto& file) { return !file.second.bytes.empty(); };
+  if (shown_.size_bytes() > room_bytes && std::ranges::any_of(view.files, has_bytes)) {
+    return Fail(ErrorKind::kAbort, "there is no room to save more of the running tests' text, so it is not shown");
   }
   return shown_.Add(test, look, view);
 }
@@ -122,16 +147,24 @@ Result<bool> RunningTests::Cancel(std::uint32_t test, const std::string& user) {
   std::optional<LogEntry> entry;
   if (!run_.IsCancelled(test)) {
     if (hooks_.was_joined(test)) return false;
+    TRY(Complete(test, ViewOfTest()));  // Before the look, which ends a command.
     const TestLook look{.kind = TestLook::Kind::kParting, .most_bytes = kMostBytesOfCancelled};
-    ViewOfTest left = Look(test, look).value_or(ViewOfTest());
-    mutex_.lock();
-    left = shown_.Complete(test, std::move(left), look.most_bytes);
-    mutex_.unlock();
-    entry = EntryOf({user, std::move(left)});
+    Cancellation left = TRY(Complete(test, Look(test, look).value_or(ViewOfTest())));
+    left.user = user;
+    entry = EntryOf(left);
     if (!run_.CancelTest(test)) return false;
   }
   TRY(hooks_.log(CancellationChainOf(test), entry));
   return true;
+}
+
+Result<Cancellation> RunningTests::Complete(std::uint32_t test, ViewOfTest parting) {
+  const MutexLock lock(mutex_);
+  Result<Cancellation> left = shown_.Complete(test, std::move(parting), hooks_.level >= kLevelOfFindings);
+  if (left || left.error().kind != ErrorKind::kBadInput) return left;
+  return Fail(ErrorKind::kBadInput,
+              "more of that test's logs has been shown than a cancel of one test can keep; cancel the whole run, which "
+              "keeps it all");
 }
 
 Result<> RunningTests::CheckFailures() {
@@ -143,14 +176,27 @@ Result<> RunningTests::CheckFailures() {
   return Fail(ErrorKind::kAbort, "it has reached its --max-failures of {}", most_failures_);
 }
 
-void RunningTests::TakePartingLooks(std::span<const NodeId> nodes) {
-  if (test_count_ > 0) KeepParting(hooks_.look(nodes, std::nullopt, PartingLook(run_.progress().running)));
+void RunningTests::TakePartingLooks(std::span<const NodeId> nodes, const std::stop_token& stop) {
+  if (test_count_ > 0) KeepParting(Part(hooks_.look, nodes, run_.progress().running, hooks_.level, stop));
 }
 
-TestLook RunningTests::PartingLook(std::uint64_t running_tasks) {
-  return {
-      .kind = TestLook::Kind::kParting,
-      .most_bytes = std::min(TestLook::kMostBytes, ShownText::kMostBytes / std::max<std::uint64_t>(running_tasks, 1))};
+// The first look is quick, and needs no disk. So it is what a test leaves if its whole files cannot be saved.
+ViewsOfTests RunningTests::Part(const LookOn& look, std::span<const NodeId> nodes, std::uint64_t running_tasks,
+                                Level level, const std::stop_token& stop) {
+  const std::uint64_t share = kMostPartingBytes / std::max<std::uint64_t>(running_tasks, 1);
+  ViewsOfTests views = look(nodes, std::nullopt,
+                            {.kind = TestLook::Kind::kParting, .most_bytes = std::min(TestLook::kMostBytes, share)});
+  const auto is_partial = [](const auto& view) { return view.second.is_partial; };
+  if (level < kLevelOfFindings || std::ranges::none_of(views, is_partial)) return views;
+  const Clock::time_point give_up = Clock::now() + kPatienceWithWholeFiles;
+  for (bool is_waiting = true; is_waiting;) {
+    ViewsOfTests wholes = look(nodes, std::nullopt, {.kind = TestLook::Kind::kWhole});
+    for (auto& [test, view] : wholes) {
+      if (views.contains(test) && views[test].test == view.test) views[test].whole = std::move(view.whole);
+    }
+    is_waiting = std::ranges::any_of(wholes, is_partial) && Clock::now() < give_up && Sleep(100ms, stop);
+  }
+  return views;
 }
 
 void RunningTests::KeepParting(ViewsOfTests views) {
@@ -163,11 +209,43 @@ bool RunningTests::has_parting() {
   return !parting_.empty();
 }
 
-Result<> RunningTests::AddTo(Salvage& salvage) {
+bool RunningTests::has_whole_files() {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(parting_, [](const auto& view) { return !view.second.whole.empty(); });
+}
+
+Result<> RunningTests::AddTo(Salvage& salvage, ShownText::Destination to) {
+  TRY(AddCancelled(salvage, to.sink));
   const MutexLock lock(mutex_);
   is_aborted_ = true;
   parting_.erase(parting_.lower_bound(test_count_), parting_.end());
-  return shown_.AddTo(salvage, parting_);
+  return shown_.AddTo(salvage, parting_, to);
+}
+
+Result<> RunningTests::AddCancelled(Salvage& salvage, BlobSink& sink) {
+  schedule::Indexes ended;
+  for (const Salvage::Child& child : salvage.ended) ended.add(TaskId::FirstTryOf(child.task.number()));
+  std::vector<Leftover> cancelled;
+  schedule::Indexes numbers;
+  for (std::uint32_t test = 0; test < test_count_; ++test) {
+    if (!run_.IsCancelled(test) || boost::icl::contains(ended, test)) continue;
+    const std::optional<Cancellation> left = hooks_.find_cancellation(test);
+    if (!left) continue;
+    numbers.add(test);
+    cancelled.push_back({test, 1, Leftover::Verdict::kUnfinished, std::string(kCancelledBy) + left->user});
+    if (left->view.test.empty()) continue;
+    std::map<std::string, OutputFile> files;
+    TRY(AddFilesOf(*left, left->view.test, TaskId::Root().Child(test), sink, files));
+    for (const auto& [name, file] : files) salvage.packed.unpacked.insert(file.contents);
+    salvage.files_of_unfinished.merge(files);
+  }
+  for (const Leftover& range : std::exchange(salvage.unfinished, std::move(cancelled))) {
+    for (const schedule::Interval& rest :
+         schedule::Indexes(schedule::Interval(range.first, range.first + range.count)) - numbers) {
+      salvage.unfinished.push_back({rest.lower(), rest.upper() - rest.lower(), range.verdict, range.reason});
+    }
+  }
+  return {};
 }
 
 }  // namespace tine

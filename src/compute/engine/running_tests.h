@@ -13,13 +13,19 @@ namespace tine {
 // Thread-safe.
 class RunningTests {
  public:
+  // Engine::LookAtTests, on all those nodes at once. One that does not answer shows nothing.
+  using LookOn =
+      std::function<ViewsOfTests(std::span<const NodeId>, std::optional<std::uint32_t> only, const TestLook&)>;
   // The rest of the lead.
   struct Hooks {
-    // Engine::LookAtTests, on all those nodes at once. One that does not answer shows nothing.
-    std::function<ViewsOfTests(std::span<const NodeId>, std::optional<std::uint32_t> only, const TestLook&)> look;
+    LookOn look;
     // Begins a chain of the input log with that entry, if there is one; and then waits until the chain is safe.
     std::function<Result<>(const TaskId& chain, const std::optional<LogEntry>&)> log;
     std::function<Result<Bytes>(std::uint32_t test)> read_log;  // SaveLogOfTest.
+    std::function<std::optional<Cancellation>(std::uint32_t test)> find_cancellation;  // In the input log.
+    ShownText::Store store;
+    std::function<std::uint64_t()> free_bytes;  // Of the disk that has that.
+    Level level = kLevelOfFindings;             // The run's.
     // Whether an earlier lead has joined it.
     std::function<bool(std::uint32_t test)> was_joined = [](std::uint32_t /*test*/) { return false; };
   };
@@ -39,19 +45,26 @@ class RunningTests {
   Result<> CheckFailures();
 
   // For a run that is about to be aborted, while the tests on those nodes still run.
-  void TakePartingLooks(std::span<const NodeId> nodes);
+  void TakePartingLooks(std::span<const NodeId> nodes, const std::stop_token& stop);
   // The same in two steps, for a lead that has no RunningTests yet.
-  static TestLook PartingLook(std::uint64_t running_tasks);
+  static ViewsOfTests Part(const LookOn& look, std::span<const NodeId> nodes, std::uint64_t running_tasks, Level level,
+                           const std::stop_token& stop);
   void KeepParting(ViewsOfTests views);
   bool has_parting();
-  // Adds what those and readers have been shown to its unfinished tests. No more of them is shown from then on.
-  Result<> AddTo(Salvage& salvage);
+  // Whether the nodes of some are putting their files in packs.
+  bool has_whole_files();
+  // Adds to its unfinished tests what those and readers have been shown, and the cancels that have no result yet. No
+  // more of them is shown from then on.
+  Result<> AddTo(Salvage& salvage, ShownText::Destination to);
 
  private:
   std::optional<ViewOfTest> Look(std::uint32_t test, const TestLook& look);
   Result<TestReply> Show(std::uint32_t test, const TestLook& look, ViewOfTest view, const Save& save);
   Result<std::optional<ShownText::Version>> NoteShown(std::uint32_t test, const TestLook& look, const ViewOfTest& view);
+  Result<> LookAhead(std::uint32_t test, const TestLook& look, const ViewOfTest& view, ShownText::Version& version);
   Result<bool> Cancel(std::uint32_t test, const std::string& user);
+  Result<Cancellation> Complete(std::uint32_t test, ViewOfTest parting);
+  Result<> AddCancelled(Salvage& salvage, BlobSink& sink);
 
   LedRun& run_;
   const std::uint32_t test_count_;
@@ -63,7 +76,7 @@ class RunningTests {
   Mutex mutex_;  // Never held while a hook is called.
   std::optional<std::uint32_t> cancelling_ GUARDED_BY(mutex_);
   bool is_aborted_ GUARDED_BY(mutex_) = false;
-  ShownText shown_ GUARDED_BY(mutex_);
+  ShownText shown_ GUARDED_BY(mutex_){hooks_.store};
   ViewsOfTests parting_ GUARDED_BY(mutex_);
 };
 

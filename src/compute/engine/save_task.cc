@@ -3,6 +3,7 @@
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
 #include "compute/engine/saved_answers.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/kept_checkpoints.h"
 
 namespace tine::engine {
@@ -104,6 +105,15 @@ Result<> SaveWhatIsLacking(Driver& driver, const std::shared_ptr<Site>& site, co
     driver.services().SaveTask(std::move(task));
   }
   return all;
+}
+
+void SaveFilesOfStoppedTest(Driver& driver, const std::shared_ptr<Site>& site, std::uint32_t test,
+                            std::vector<FileRef> files) {
+  std::erase_if(files, [](const FileRef& file) { return file.size == 0; });
+  driver.services().SaveTask({.run = site->run,
+                              .local = std::make_shared<SiteRun>(driver, site),
+                              .finished = {.task = CancellationChainOf(test), .took = kShortestWorthSaving},
+                              .files = std::move(files)});
 }
 
 KeptSeries::KeptSeries(const std::filesystem::path& folder, CheckpointKeeper* leader)

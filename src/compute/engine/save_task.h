@@ -16,6 +16,10 @@ void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const Task
 Result<> SaveWhatIsLacking(Driver& driver, const std::shared_ptr<Site>& site, const schedule::Finished& child,
                            bool is_of_list, const SavedTasks& saved, BlobSource& reader);
 
+// For a test that an abort has stopped on this node. They go into a pack as if some task below it had made them.
+void SaveFilesOfStoppedTest(Driver& driver, const std::shared_ptr<Site>& site, std::uint32_t test,
+                            std::vector<FileRef> files);
+
 // The checkpoints of one attempt that may be saved with its run.
 class KeptSeries {
  public:

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "data/store/blobs_over.h"
 #include "data/store/memory_blobs.h"
 #include "execute/task/test_text.h"
 
@@ -18,7 +19,7 @@ std::string RandomText(std::mt19937_64& random, std::size_t size) {
   return text;
 }
 
-// What the manual says that a stopped test keeps.
+// What a parting look has.
 std::string WithoutMiddle(const std::string& text, std::size_t room) {
   if (text.size() <= room) return text;
   return text.substr(0, room - room / 2) + TestText::DescribeGap(text.size() - room) +
@@ -34,50 +35,81 @@ auto Show(ShownText& shown, std::uint32_t test, const std::string& text, std::si
   return shown.Add(test, {.offsets = {{log, offset}}}, ViewOf(log, text.size(), text.substr(offset, size)));
 }
 
-std::string Kept(const ViewOfTest& view, const std::string& log = kLog) {
-  return std::string(AsText(view.files.at(log).bytes));
+std::string TextOf(const FileRef& file, BlobSource& blobs) {
+  return std::string(AsText(FileReader(blobs, file).ReadAll().value()));
 }
 
-std::uint64_t SavedBytes(ShownText& shown, const schedule::Indexes& saved_tests = {}) {
-  MemoryBlobs blobs;
-  std::uint64_t size_bytes = 0;
-  for (const ShownPiece& piece : shown.Write(saved_tests, blobs).value()) size_bytes += piece.bytes.size;
-  return size_bytes;
+class ShownTextTest : public testing::Test {
+ protected:
+  ShownText Fresh() { return ShownText(ShownText::Store::In(*store_, *store_)); }
+
+  // A cancel of the test and an abort of its run must leave the same.
+  std::string Kept(const ShownText& shown, const ViewOfTest& parting, const std::string& log = kLog) {
+    std::map<std::string, OutputFile> files;
+    EXPECT_TRUE(AddFilesOf(shown.Complete(0, parting, /*may_compress=*/true).value(), "t", {}, *store_, files));
+    Salvage salvage{.blobs = std::make_unique<BlobsOver>(store_)};
+    EXPECT_TRUE(shown.AddTo(salvage, {{0, parting}}, {.sink = *store_}));
+    EXPECT_EQ(salvage.files_of_unfinished.at("t/" + log).contents, files.at("t/" + log).contents);
+    return TextOf(files.at("t/" + log).contents, *store_);
+  }
+
+  std::uint64_t SavedBytes(ShownText& shown, const schedule::Indexes& saved_tests = {}) {
+    std::uint64_t size_bytes = 0;
+    for (const ShownPiece& piece : shown.Write(saved_tests, *store_).value()) size_bytes += piece.bytes.size;
+    return size_bytes;
+  }
+
+  std::shared_ptr<MemoryBlobs> store_ = std::make_shared<MemoryBlobs>();
+};
+
+// Each byte that is `known`, and a note for each gap.
+std::string KnownOf(const std::string& text, const schedule::Indexes& known) {
+  std::string kept;
+  for (std::uint64_t end = 0; const schedule::Interval& some : known) {
+    if (some.lower() > end) kept += TestText::DescribeGap(some.lower() - end);
+    kept += text.substr(some.lower(), some.upper() - some.lower());
+    end = some.upper();
+  }
+  return kept;
 }
 
-TEST(ShownText, AStoppedTestKeepsTheLongerOfWhatWasShownAndItsPartingLook) {
+TEST_F(ShownTextTest, AStoppedTestKeepsEveryByteThatWasShownOrIsInItsPartingLook) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const bool is_long = seed % 40 == 0;
     const std::string text = RandomText(random, 1 + random() % (is_long ? 20 << 20 : 3000));
-    ShownText shown;
-    std::size_t furthest = 0;
-    // Two readers, under leads that come and go.
-    std::array<std::size_t, 2> offsets{};
+    store_ = std::make_shared<MemoryBlobs>();
+    ShownText shown = Fresh();
+    schedule::Indexes known;
+    // Two readers and a page, under leads that come and go.
+    std::array<std::size_t, 3> offsets{};
     for (std::uint64_t looks = 1 + random() % 40; looks > 0; --looks) {
-      std::size_t& offset = offsets[random() % 2];
+      offsets[2] = random() % text.size();
+      std::size_t& offset = offsets[random() % 3];
       const std::size_t size = std::min<std::size_t>(text.size() - offset, 1 + random() % (text.size() / 8 + 1));
       Show(shown, 0, text, offset, size);
-      furthest = std::max(furthest, offset += size);
-      if (random() % 8 != 0) continue;
-      MemoryBlobs blobs;
-      const std::vector<ShownPiece> pieces = shown.Write({}, blobs).value();
-      shown = {};
-      ASSERT_TRUE(shown.Load(pieces, blobs));
+      known.add(schedule::Interval(offset, offset + size));
+      offset += size;
+      if (random() % 4 != 0) continue;
+      const std::vector<ShownPiece> pieces = shown.Write({}, *store_).value();
+      if (random() % 2 != 0) continue;
+      shown = Fresh();
+      ASSERT_TRUE(shown.Load(pieces, *store_));
     }
-    EXPECT_LE(SavedBytes(shown), TestLook::kMostBytes + 2 * kChunkBytes);
+    EXPECT_EQ(SavedBytes(shown), boost::icl::cardinality(known));
     const std::size_t room = 2 + random() % (is_long ? TestLook::kMostBytes - 2 : 4000);
     const std::size_t reached = random() % 4 == 0 ? 0 : random() % text.size();
+    known.add(schedule::Interval(0, std::min(reached, room - room / 2)));
+    known.add(schedule::Interval(reached - std::min(reached, room / 2), reached));
     const ViewOfTest parting =
         reached == 0 ? ViewOfTest() : ViewOf(kLog, reached, WithoutMiddle(text.substr(0, reached), room));
-    EXPECT_TRUE(Kept(shown.Complete(0, parting, room)) ==
-                WithoutMiddle(text.substr(0, std::max(reached, furthest)), room));
+    EXPECT_TRUE(Kept(shown, parting) == KnownOf(text, known));
   }
 }
 
-TEST(ShownText, OnlyBytesThatAreNotYetSavedNeedASave) {
-  ShownText shown;
+TEST_F(ShownTextTest, OnlyBytesThatAreNotYetSavedNeedASave) {
+  ShownText shown = Fresh();
   const std::string text = "one two three";
   EXPECT_FALSE(Show(shown, 0, text, 0, 0));
   const auto first = Show(shown, 0, text, 0, 3);
@@ -91,32 +123,33 @@ TEST(ShownText, OnlyBytesThatAreNotYetSavedNeedASave) {
 
   ViewOfTest view = ViewOf(kLog, text.size(), "one two");
   EXPECT_TRUE(shown.KeepSaved(0, {.offsets = {{kLog, 0}}}, view));
-  EXPECT_EQ(Kept(view), "one");
+  EXPECT_EQ(AsText(view.files.at(kLog).bytes), "one");
   view = ViewOf(kLog, text.size(), " two");
   EXPECT_FALSE(shown.KeepSaved(0, {.offsets = {{kLog, 3}}}, view));
 }
 
-TEST(ShownText, TheEndThatAPageShowedIsKept) {
-  ShownText shown;
+TEST_F(ShownTextTest, TheEndThatAPageShowedIsKept) {
+  ShownText shown = Fresh();
   ASSERT_TRUE(shown.Add(0, {.kind = TestLook::Kind::kEnds}, ViewOf(kLog, 1003, "end")));
-  EXPECT_EQ(Kept(shown.Complete(0, ViewOf(kLog, 5, "start"), 100)), "start" + TestText::DescribeGap(995) + "end");
+  EXPECT_EQ(Kept(shown, ViewOf(kLog, 5, "start")), "start" + TestText::DescribeGap(995) + "end");
 }
 
-TEST(ShownText, AFileThatWasWrittenAgainIsNeverMixedWithWhatItHad) {
-  ShownText shown;
+TEST_F(ShownTextTest, AFileThatWasWrittenAgainIsNeverMixedWithWhatItHad) {
+  ShownText shown = Fresh();
   Show(shown, 0, "the first text", 0, 14, "sim.log");
-  EXPECT_EQ(Kept(shown.Complete(0, ViewOf("sim.log", 3, "new"), 100), "sim.log"), "new");
+  EXPECT_EQ(Kept(shown, ViewOf("sim.log", 3, "new"), "sim.log"), "new");
   Show(shown, 0, "second", 0, 6, "sim.log");
-  EXPECT_EQ(Kept(shown.Complete(0, {}, 100), "sim.log"), "second");
+  EXPECT_EQ(Kept(shown, {}, "sim.log"), "second");
 }
 
-TEST(ShownText, ManyTestsShareItsRoomAndThoseThatAreSavedTakeNone) {
+TEST_F(ShownTextTest, ManyTestsTakeLittleMemoryAndThoseThatAreSavedNoRoom) {
   std::mt19937_64 random(1);
-  const std::string text = RandomText(random, 6 << 20);
-  ShownText shown;
+  const std::string text = RandomText(random, (6 << 20) - 1);
+  ShownText shown = Fresh();
   for (std::uint32_t test = 0; test < 20; ++test) Show(shown, test, text, 0, text.size());
-  EXPECT_LE(SavedBytes(shown), ShownText::kMostBytes + 20 * 2 * kChunkBytes);
-  EXPECT_TRUE(Kept(shown.Complete(0, {}, 4 << 20)) == WithoutMiddle(text, 4 << 20));
+  EXPECT_EQ(SavedBytes(shown), 20 * text.size());
+  EXPECT_LE(shown.bytes_in_memory(), 16 << 20);
+  EXPECT_TRUE(Kept(shown, {}) == text);
   schedule::Indexes saved;
   for (std::uint32_t test = 0; test < 20; ++test) saved.add(test);
   EXPECT_EQ(SavedBytes(shown, saved), 0);

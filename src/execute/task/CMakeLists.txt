@@ -30,6 +30,8 @@ target_link_libraries(tine_task PRIVATE tine_compiled_pattern ${RE2_ARCHIVE})
 
 # Looking at a running test, and cancelling it.
 target_sources(tine_task PRIVATE attempt_looks.cc cancelled_test.cc test_window.cc unfinished_files.cc)
+find_package(zstd REQUIRED)
+target_link_libraries(tine_task PRIVATE zstd::libzstd_shared)
 
 # Tests that are commands.
 target_sources(tine_task PRIVATE command_attempt.cc command_checkpoints.cc command_files.cc command_line.cc command_runner.cc files_image.cc other_simulators.cc shared_images.cc)

@@ -1,10 +1,35 @@
 #include "execute/task/cancelled_test.h"
 
+#include <zstd.h>
+
 #include "base/memory/account.h"
+#include "base/relative_name.h"
 #include "execute/task/attempt_blobs.h"
 #include "execute/task/folders.h"
 
 namespace tine {
+namespace {
+
+Result<FileRef> WriteDecompressed(ByteView frame, BlobSink& sink) {
+  constexpr std::uint64_t kMostBytes = 16ULL << 30;
+  const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  if (!context) return Fail(ErrorKind::kUnavailable, "there is no memory to read a cancelled test's log");
+  FileWriter writer(sink);
+  Bytes chunk(kChunkBytes);
+  ZSTD_inBuffer in{frame.data(), frame.size(), 0};
+  for (std::uint64_t size_bytes = 0, left = 1; left != 0;) {
+    ZSTD_outBuffer out{chunk.data(), chunk.size(), 0};
+    left = ZSTD_decompressStream(context.get(), &out, &in);
+    size_bytes += out.pos;
+    if (ZSTD_isError(left) != 0 || (left != 0 && out.pos == 0 && in.pos == in.size) || size_bytes > kMostBytes) {
+      return Fail(ErrorKind::kBadInput, "the input log has a malformed log of a cancelled test");
+    }
+    TRY(writer.Append(ByteView(chunk).first(out.pos)));
+  }
+  return std::move(writer).Finish();
+}
+
+}  // namespace
 
 Result<TaskResult> ResultOfCancelledTest(const RunContext& context, const TaskId& test,
                                          const Cancellation& cancellation, TaskHost& host) {
@@ -15,25 +40,50 @@ Result<TaskResult> ResultOfCancelledTest(const RunContext& context, const TaskId
   if (test.number() >= list.tests.size()) {
     return Fail(ErrorKind::kBadInput, "the input log cancels task {}, which is no test", test.ToString());
   }
-  ViewOfTest view = cancellation.view;
-  view.test = list.tests[test.number()].name;
-  for (const char* log : {kStdoutLog, kStderrLog}) view.files.try_emplace(log);
   const bool is_command = list.setups[list.tests[test.number()].setup].command.has_value();
   TaskResult result = {.outcome = Outcome::kFailed,
                        .exit_code = 1,
                        .reason = std::string(kCancelledBy) + cancellation.user,
                        .test = TestEnd{.is_command = is_command, .is_cancelled = true}};
-  TRY(AddFilesOfView(view, test, blobs, result.files));
+  TRY(AddFilesOf(cancellation, list.tests[test.number()].name, test, blobs, result.files));
   return result;
 }
 
-Result<> AddFilesOfView(const ViewOfTest& view, const TaskId& maker, BlobSink& sink,
-                        std::map<std::string, OutputFile>& outputs) {
-  for (const auto& [name, part] : view.files) {
-    const std::string path = view.test + "/" + name;
-    if (RivalIn(outputs, path) == nullptr) outputs[path] = {maker, TRY(WriteFile(sink, part.bytes))};
+Result<> AddFilesOf(const Cancellation& cancellation, const std::string& test_name, const TaskId& maker, BlobSink& sink,
+                    std::map<std::string, OutputFile>& outputs) {
+  std::map<std::string, FileRef> files = {{kStdoutLog, {}}, {kStderrLog, {}}};
+  for (const auto& [name, part] : cancellation.view.files) files[name] = TRY(WriteFile(sink, part.bytes));
+  for (const auto& [name, frame] : cancellation.long_logs) {
+    if (IsPlainRelativeName(name)) files[name] = TRY(WriteDecompressed(frame, sink));
+  }
+  for (const auto& [name, file] : files) {
+    const std::string path = test_name + "/" + name;
+    if (RivalIn(outputs, path) == nullptr) outputs[path] = {maker, file};
   }
   return {};
+}
+
+Result<Bytes> CompressLog(const std::function<Result<>(const TakeBytes&)>& read, std::uint64_t most_bytes) {
+  const std::shared_ptr<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  if (!context) return Fail(ErrorKind::kUnavailable, "there is no memory to compress the test's log");
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  Bytes frame;
+  Bytes chunk(kChunkBytes);
+  const auto compress = [&](ZSTD_EndDirective directive, ByteView bytes) -> Result<> {
+    ZSTD_inBuffer in{bytes.data(), bytes.size(), 0};
+    for (std::size_t left = 1; in.pos < in.size || (directive == ZSTD_e_end && left != 0);) {
+      ZSTD_outBuffer out{chunk.data(), chunk.size(), 0};
+      left = ZSTD_compressStream2(context.get(), &out, &in, directive);
+      if (ZSTD_isError(left) != 0) return Fail(ErrorKind::kUnavailable, "cannot compress: {}", ZSTD_getErrorName(left));
+      Append(frame, ByteView(chunk).first(out.pos));
+      if (frame.size() > most_bytes) return Fail(ErrorKind::kBadInput, "it is too long");
+    }
+    return {};
+  };
+  TRY(read(std::bind_front(compress, ZSTD_e_continue)));
+  TRY(compress(ZSTD_e_end, {}));
+  return frame;
 }
 
 }  // namespace tine

@@ -183,8 +183,11 @@ Result<ViewOfTest> CommandAttempt::View(std::optional<std::uint64_t> is_paused_a
 }
 
 Error CommandAttempt::Part(const std::stop_token& stop) {
-  window_->Answer(std::bind_front(&CommandAttempt::View, this, std::nullopt));
-  Sleep(kLongestWaitToBeStopped, stop);
+  // The parting look, and perhaps another for what that had no room for.
+  const auto give_up = std::chrono::steady_clock::now() + kLongestWaitToBeStopped;
+  do {
+    window_->Answer(std::bind_front(&CommandAttempt::View, this, std::nullopt));
+  } while (std::chrono::steady_clock::now() < give_up && Sleep(20ms, stop));
   return {ErrorKind::kUnavailable, "it was stopped for a cancel that did not come about", ErrorCode::kGaveWay};
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/fields.h"
+#include "data/store/file.h"
 
 namespace tine {
 
@@ -18,7 +19,9 @@ struct TestLook {
     // For a test that is about to be stopped: each of its logs, without its middle if need be, and those of its other
     // files that fit whole.
     kParting,
-    kLast = kParting,
+    // After that, and from level 11: all of its files, which its node saves as it would at the test's own end.
+    kWhole,
+    kLast = kWhole,
   };
   static constexpr std::uint64_t kMostBytes = 8 << 20;
 
@@ -44,8 +47,10 @@ struct ViewOfTest {
 
   std::string test;
   std::map<std::string, Part> files;  // By name in its folder. One that it does not have is left out.
+  std::map<std::string, FileRef> whole;  // kWhole: likewise. Their blobs are in the run's cache on its node.
+  bool is_partial = false;               // kParting: that would give more. kWhole: its node is still at it.
   TINE_FIELDS(test, files)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(whole, is_partial)
   // Whether those names can be an output's.
   bool Valid() const;
 };
@@ -56,8 +61,9 @@ using ViewsOfTests = std::map<std::uint32_t, ViewOfTest>;  // By k, for task 0.k
 struct Cancellation {
   std::string user;
   ViewOfTest view;  // With no files, if the test was not running.
+  std::map<std::string, Bytes> long_logs;  // From level 11. More files of that view's, each as one frame of zstd.
   TINE_FIELDS(user, view)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(long_logs)
 };
 
 }  // namespace tine

@@ -40,6 +40,11 @@ std::optional<ViewOfTest> TestWindow::Await(const std::shared_ptr<Question>& que
   return std::exchange(question->view, std::nullopt);
 }
 
+bool TestWindow::IsOpen(const std::shared_ptr<Question>& question) {
+  const MutexLock lock(mutex_);
+  return std::ranges::count(open_, question) > 0;
+}
+
 bool TestWindow::Answer(const Viewer& viewer, bool has_more) {
   mutex_.lock();
   is_asked_ = false;
@@ -50,6 +55,7 @@ bool TestWindow::Answer(const Viewer& viewer, bool has_more) {
     std::optional<ViewOfTest> view = TryToView(viewer, question->look);
     const bool stays = has_more && question->look.kind == TestLook::Kind::kParting;
     const MutexLock lock(mutex_);
+    if (view) view->is_partial |= stays;
     if (view) question->view = std::move(view);
     if (!stays) std::erase(open_, question);
     is_one_left |= stays;

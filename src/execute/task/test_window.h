@@ -24,6 +24,8 @@ class TestWindow {
   // Nothing, if the attempt has failed or ended, or has given no view by then.
   std::optional<ViewOfTest> Await(const std::shared_ptr<Question>& question,
                                   std::chrono::steady_clock::time_point give_up);
+  // Whether Await would have to wait.
+  bool IsOpen(const std::shared_ptr<Question>& question);
 
   // The rest is for the attempt's thread.
   bool is_asked() const { return is_asked_; }

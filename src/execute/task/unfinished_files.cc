@@ -14,6 +14,8 @@ using enum abi::OutboxRecord::Kind;
 
 constexpr std::size_t kMostLogs = 64;
 constexpr std::size_t kMostOtherFiles = 256;
+// A sparse file takes its test no time, and would hold up a cancel for minutes.
+constexpr std::uint64_t kMostWholeBytes = 16ULL << 30;
 
 bool IsText(const std::string& name) { return name == kStdoutLog || name == kStderrLog; }
 
@@ -23,7 +25,9 @@ bool HasNameOfText(const std::string& name) { return IsText(name.substr(0, name.
 }  // namespace
 
 bool ViewOfTest::Valid() const {
-  return files.empty() || (CheckTestName(test) && std::ranges::all_of(files | std::views::keys, IsPlainRelativeName));
+  return (files.empty() && whole.empty()) ||
+         (CheckTestName(test) && std::ranges::all_of(files | std::views::keys, IsPlainRelativeName) &&
+          std::ranges::all_of(whole | std::views::keys, IsPlainRelativeName));
 }
 
 // What a parting look shows is never printed again.
@@ -52,6 +56,7 @@ Result<> UnfinishedFiles::AddText(const OutboxContents::Text& text) {
 }
 
 Result<ViewOfTest> UnfinishedFiles::View(const TestLook& look) {
+  if (look.kind == TestLook::Kind::kWhole) return ViewWhole();
   ViewOfTest view{.test = test_.name()};
   for (const auto& [name, offset] : look.offsets) {
     const std::optional<File> file = TRY(Open(name));
@@ -61,7 +66,7 @@ Result<ViewOfTest> UnfinishedFiles::View(const TestLook& look) {
 
   // Each log has an equal share of what the shorter ones have left.
   std::uint64_t room_bytes = look.most_bytes;
-  const auto logs = TRY(List(/*logs=*/true));
+  const auto logs = TRY(List(/*logs=*/true, kMostLogs));
   for (std::size_t left = logs.size(); const auto& [name, file] : logs) {
     const std::uint64_t size = SizeOf(file);
     const std::uint64_t share = std::min(size, room_bytes / left--);
@@ -70,11 +75,32 @@ Result<ViewOfTest> UnfinishedFiles::View(const TestLook& look) {
                                                                      : ReadWithoutMiddle(file, share))};
   }
   if (look.kind == TestLook::Kind::kEnds) return view;
-  for (const auto& [name, file] : TRY(List(/*logs=*/false))) {
+  const auto others = TRY(List(/*logs=*/false, kMostOtherFiles));
+  view.is_partial = logs.size() == kMostLogs || others.size() == kMostOtherFiles || room_bytes == 0;
+  for (const auto& [name, file] : others) {
     const std::uint64_t size = SizeOf(file);
+    view.is_partial |= size > room_bytes;
     if (size > room_bytes) break;
     room_bytes -= size;
     view.files[name] = {size, TRY(Read(file, 0, size))};
+  }
+  return view;
+}
+
+Result<ViewOfTest> UnfinishedFiles::ViewWhole() {
+  ViewOfTest view{.test = test_.name()};
+  std::uint64_t room_bytes = kMostWholeBytes;
+  for (const bool logs : {true, false}) {
+    for (const auto& [name, file] : TRY(List(logs, SIZE_MAX))) {
+      const std::uint64_t size = SizeOf(file);
+      if (size > room_bytes) break;
+      room_bytes -= size;
+      FileWriter writer(blobs_);
+      for (std::uint64_t offset = 0; offset < size; offset += kChunkBytes) {
+        TRY(writer.Append(TRY(Read(file, offset, kChunkBytes))));
+      }
+      view.whole[name] = TRY(std::move(writer).Finish());
+    }
   }
   return view;
 }
@@ -162,7 +188,7 @@ Result<Bytes> UnfinishedFiles::ReadOwn(const std::string& name, std::uint64_t of
   return bytes;
 }
 
-Result<std::vector<std::pair<std::string, UnfinishedFiles::File>>> UnfinishedFiles::List(bool logs) {
+Result<std::vector<std::pair<std::string, UnfinishedFiles::File>>> UnfinishedFiles::List(bool logs, std::size_t most) {
   const std::vector<std::string> globs = LogGlobsOf(test_, /*prefix=*/"");
   std::set<std::string> names;
   for (std::string& name : TRY(files_.Names())) names.insert(std::move(name));
@@ -175,7 +201,7 @@ Result<std::vector<std::pair<std::string, UnfinishedFiles::File>>> UnfinishedFil
   if (logs) ordered.insert(ordered.begin(), {kStdoutLog, kStderrLog});
   std::vector<std::pair<std::string, File>> found;
   for (const std::string& name : ordered) {
-    if (found.size() == (logs ? kMostLogs : kMostOtherFiles)) break;
+    if (found.size() == most) break;
     if (std::optional<File> file = TRY(Open(name))) found.emplace_back(name, *std::move(file));
   }
   std::ranges::stable_sort(found, {}, [](const auto& one) { return SizeOf(one.second); });

@@ -34,11 +34,12 @@ class UnfinishedFiles {
   static Result<Bytes> Read(const File& file, std::uint64_t offset, std::uint64_t most_bytes);
   static Result<Bytes> ReadWithoutMiddle(const File& file, std::uint64_t most_bytes);
 
+  Result<ViewOfTest> ViewWhole();
   Result<std::optional<File>> Open(const std::string& name);
   Result<std::optional<Piece>> OpenOwn(const std::string& name);
   Result<Bytes> ReadOwn(const std::string& name, std::uint64_t offset, std::uint64_t size);
   // Its logs, or else its other files; the smallest first.
-  Result<std::vector<std::pair<std::string, File>>> List(bool logs);
+  Result<std::vector<std::pair<std::string, File>>> List(bool logs, std::size_t most);
 
   const TestPart& test_;
   OutFiles& files_;

@@ -27,6 +27,13 @@ Result<Cancellation> CancellationIn(const LogEntry& entry) {
   return Decode<Cancellation>(is_one ? ByteView(*entry.value.bytes) : ByteView(), "cancellation of a test");
 }
 
+std::optional<Cancellation> FindCancellation(const InputLog& log, std::uint32_t test) {
+  const std::span<const LogEntry> chain = log.Chain(CancellationChainOf(test));
+  if (chain.empty()) return std::nullopt;
+  Result<Cancellation> cancellation = CancellationIn(chain.front());
+  return cancellation ? std::optional(*std::move(cancellation)) : std::nullopt;
+}
+
 std::vector<std::uint32_t> ListCancelledTests(const InputLog& log) { return CancelledAmong(log.ListChains()); }
 
 std::vector<std::uint32_t> ListCancelledTests(const GivenLog& log) {

@@ -14,6 +14,8 @@ inline TaskId CancellationChainOf(std::uint32_t test) {
 
 LogEntry EntryOf(const Cancellation& cancellation);
 Result<Cancellation> CancellationIn(const LogEntry& entry);
+// Nothing, if that log has none for the test.
+std::optional<Cancellation> FindCancellation(const InputLog& log, std::uint32_t test);
 
 // In order.
 std::vector<std::uint32_t> ListCancelledTests(const InputLog& log);

@@ -150,8 +150,9 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
   }
 
   for (const auto& [name, file] : salvage.files_of_unfinished) {
-    if (file.contents.size > room_bytes || RivalIn(files, name) != nullptr) continue;
-    room_bytes -= file.contents.size;
+    const std::uint64_t size_bytes = salvage.packed.Has(file.contents) ? 0 : file.contents.size;
+    if (size_bytes > room_bytes || RivalIn(files, name) != nullptr) continue;
+    room_bytes -= size_bytes;
     files[name] = file;
   }
 

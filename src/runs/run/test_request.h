@@ -20,7 +20,7 @@ struct TestRequest {
   TINE_ADDED_FIELDS()
   // A parting look stops a command, so it is not for those who may only read.
   bool Valid() const {
-    return number < TaskId::kSecondTry && look.kind != TestLook::Kind::kParting && user.size() <= kMostUserBytes;
+    return number < TaskId::kSecondTry && look.kind < TestLook::Kind::kParting && user.size() <= kMostUserBytes;
   }
 };
 

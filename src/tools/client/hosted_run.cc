@@ -86,7 +86,6 @@ class Supervisor {
   Result<RunRecord> Salvage(const Error& why) {
     TRY(published_.state());
     tine::Salvage salvage = run_.Gather({});
-    TRY(tests_.AddTo(salvage));
     salvage.packed = node_.checkpoints().Finish();
     node_.progress().AddPacksTo(salvage.packed);
     for (const tine::Salvage::Child& child : salvage.ended) long_files_.Add(child.files);
@@ -96,6 +95,7 @@ class Supervisor {
       return boost::icl::contains(node_.progress().saved_children(), child);
     };
     const SalvageRoom room{home_.vault().FreeBytes(), is_saved};
+    TRY(tests_.AddTo(salvage, {home_.vault(), room.free_bytes / 4}));
     RunRecord record = TRY(RecordWithSalvage(published_.builder(), why, salvage, room, home_.vault()));
     record.forked_by_others = last_report_.forked;
     return record;
@@ -139,7 +139,7 @@ class Supervisor {
       std::this_thread::sleep_for(LastReport::kPollInterval);
       last_report_ = engine_.PrepareForAbort(manifest_.id, /*is_first=*/false);
     }
-    tests_.TakePartingLooks({});
+    tests_.TakePartingLooks(/*nodes=*/{}, /*stop=*/{});
   }
 
   RunningTests::Hooks HooksForTests() {
@@ -150,7 +150,12 @@ class Supervisor {
     const auto log = [this](const TaskId& chain, const std::optional<LogEntry>& entry) {
       return entry ? node_.BeginChain(chain, *entry) : Result<>();
     };
-    return {.look = look, .log = log, .read_log = std::bind_front(&LoneNode::SaveLogOfTest, &node_)};
+    return {.look = look,
+            .log = log,
+            .read_log = std::bind_front(&LoneNode::SaveLogOfTest, &node_),
+            .find_cancellation = std::bind_front(&LoneNode::FindCancellation, &node_),
+            .store = ShownText::Store::In(shown_folder_, shown_folder_),
+            .free_bytes = std::bind_front(&Vault::FreeBytes, &home_.vault())};
   }
 
   void Publish(const Transcript& addition) {
@@ -225,8 +230,9 @@ class Supervisor {
     const Clock::time_point now = Clock::now();
     if (now < next_look_ && !(unsaved_ && now >= next_save_)) return {};
     Activity activity = run_.Observe();
-    next_look_ = now + std::max<Clock::duration>(250ms, (Clock::now() - now) * 100);
-    const Clock::time_point after_pause = now + (Clock::now() - now) * 40;
+    next_look_ =
+        now + std::max(std::clamp<Clock::duration>((Clock::now() - now) * 100, 250ms, 1s), (Clock::now() - now) * 4);
+    const Clock::time_point after_pause = std::min(now + (Clock::now() - now) * 40, next_look_);
     std::vector<std::uint32_t> ended;
     for (const ChildState& child : activity.children) {
       if (child.has_ended) ended.push_back(child.number);
@@ -283,8 +289,8 @@ class Supervisor {
   Clock::time_point next_save_ = start_ + 200ms;
   Clock::time_point next_look_ = next_save_;
   TestLogCopier test_logs_{run_, home_.vault()};
-  RunningTests tests_{run_, manifest_.spec, HooksForTests()};
   ShownFolder shown_folder_{home_, manifest_.id};
+  RunningTests tests_{run_, manifest_.spec, HooksForTests()};
   const TestRequests requests_{home_, manifest_.id};
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;

@@ -27,6 +27,11 @@ Result<Bytes> LoneNode::SaveLogOfTest(std::uint32_t test) {
   return tine::SaveLogOfTest(recorded_, test);
 }
 
+std::optional<Cancellation> LoneNode::FindCancellation(std::uint32_t test) {
+  const std::lock_guard lock(mutex_);
+  return tine::FindCancellation(recorded_, test);
+}
+
 Result<std::vector<LogEntry>> LoneNode::Read(const TaskId& task) {
   const std::lock_guard lock(mutex_);
   const std::span<const LogEntry> chain = recorded_.Chain(task);

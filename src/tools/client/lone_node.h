@@ -45,6 +45,7 @@ class LoneNode : public RunServices, private LogStore {
   // See RunningTests::Hooks.
   Result<> BeginChain(const TaskId& chain, const LogEntry& entry) { return Append(chain, Hash(), {&entry, 1}); }
   Result<Bytes> SaveLogOfTest(std::uint32_t test);
+  std::optional<Cancellation> FindCancellation(std::uint32_t test);
 
  private:
   Result<std::vector<LogEntry>> Read(const TaskId& task) override;

@@ -74,14 +74,16 @@ Result<Salvage> GatherSaved(const SavedProgress& progress, BlobSource& stored, V
 
 // As a cluster's lead would, that took the run over only to abort it.
 Result<> AbortFromProgress(Manifest& manifest, const FileRef& file, BlobSource& stored, Vault& vault,
-                           ShownText shown = {}) {
+                           ShownFolder* shown_folder = nullptr) {
+  ShownText shown(ShownText::Store::In(vault, vault));
+  if (shown_folder != nullptr) TRY(shown_folder->LoadInto(shown));
   const SavedProgress progress = TRY(SavedProgress::Load(stored, file));
   Publication publication(stored, vault);
   TRY(publication.Resume(progress.published, stored, /*visit=*/{}));
   Salvage salvage = TRY(GatherSaved(progress, stored, vault));
   TRY(shown.Load(progress.published.shown, stored));
-  TRY(shown.AddTo(salvage, /*parting=*/{}));
   publication.Correct(salvage, /*may_drop=*/!manifest.spec.job.tests);
+  TRY(shown.AddTo(salvage, /*parting=*/{}, {.sink = vault}));
   // If there is no room it had better fail, and be tried again, than leave a child out.
   RunRecord record = TRY(RecordWithSalvage(publication.builder(), {ErrorKind::kAbort, manifest.record.reason}, salvage,
                                            /*free_bytes=*/UINT64_MAX, vault));
@@ -141,9 +143,8 @@ Result<Manifest> EndAndSave(Home& home, RunId run) {
   Manifest ended = AsAborted(home, saved);
   if (!saved.unfinished) return ended;
   const Unfinished& unfinished = *saved.unfinished;
-  ShownText shown;
-  TRY(ShownFolder(home, run).LoadInto(shown));
-  TRY(unfinished.nodes_folder.empty() ? AbortFromProgress(ended, unfinished.progress, vault, vault, std::move(shown))
+  ShownFolder shown(home, run);
+  TRY(unfinished.nodes_folder.empty() ? AbortFromProgress(ended, unfinished.progress, vault, vault, &shown)
                                       : EndFromNodes(ended, home.nodes_folder() / unfinished.nodes_folder, vault));
   TRY(vault.SaveManifest(ended));
   return ended;

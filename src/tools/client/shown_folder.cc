@@ -20,9 +20,11 @@ ShownFolder::ShownFolder(const Home& home, RunId run) : folder_(home.nodes_folde
 Result<Hash> ShownFolder::Put(ByteView bytes) {
   const Hash hash = HashBytes(bytes);
   if (written_.empty()) TRY(MakePrivateFolder(folder_.parent_path()));
-  if (!written_.contains(hash)) TRY(WriteSyncedFile(folder_ / hash.Hex(), AsText(bytes)));
+  if (written_.empty()) TRY(MakeSyncedFolder(folder_));
+  if (written_.contains(hash)) return hash;
+  TRY(WriteSmallFile(folder_ / hash.Hex(), AsText(bytes)));
   written_.insert(hash);
-  wanted_.insert(hash);
+  unsynced_.insert(hash);
   return hash;
 }
 
@@ -35,11 +37,23 @@ Result<Blob> ShownFolder::Get(const Ref& ref) {
 
 Result<> ShownFolder::Commit(const std::vector<ShownPiece>& pieces) {
   TRY(MakePrivateFolder(folder_.parent_path()));
+  // Many at once take far less time than each as it is written.
+  for (const Hash& hash : unsynced_) TRY(SyncFolder(folder_ / hash.Hex()));
+  if (!unsynced_.empty()) TRY(SyncFolder(folder_));
+  unsynced_.clear();
+  std::map<FileRef, std::vector<Hash>> blobs_of;
+  std::set<Hash> wanted;
+  for (const ShownPiece& piece : pieces) {
+    const auto known = blobs_of_.find(piece.bytes);
+    blobs_of[piece.bytes] = known != blobs_of_.end() ? known->second : TRY(FileReader(*this, piece.bytes).ListBlobs());
+    wanted.insert(blobs_of[piece.bytes].begin(), blobs_of[piece.bytes].end());
+  }
   TRY(WriteSyncedFile(folder_ / kList, AsText(Encode(kListVersion, pieces))));
   for (const Hash& hash : written_) {
-    if (!wanted_.contains(hash)) unlink((folder_ / hash.Hex()).c_str());
+    if (!wanted.contains(hash)) unlink((folder_ / hash.Hex()).c_str());
   }
-  written_ = std::exchange(wanted_, {});
+  written_ = std::move(wanted);
+  blobs_of_ = std::move(blobs_of);
   return {};
 }
 

@@ -17,7 +17,7 @@ class ShownFolder final : public BlobSink, public BlobSource {
 
   Result<Hash> Put(ByteView bytes) override;
   Result<Blob> Get(const Ref& ref) override;
-  // Replaces what it had in one step. All their blobs must have been put since the last call.
+  // Replaces what it had in one step. It keeps only their blobs.
   Result<> Commit(const std::vector<ShownPiece>& pieces);
   // Leaves out any piece that has been lost.
   Result<> LoadInto(ShownText& shown);
@@ -25,7 +25,8 @@ class ShownFolder final : public BlobSink, public BlobSource {
  private:
   const std::filesystem::path folder_;
   std::set<Hash> written_;
-  std::set<Hash> wanted_;
+  std::set<Hash> unsynced_;
+  std::map<FileRef, std::vector<Hash>> blobs_of_;  // The last pieces.
 };
 
 }  // namespace tine

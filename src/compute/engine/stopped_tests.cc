@@ -1,0 +1,69 @@
+#include "compute/engine/stopped_tests.h"
+
+#include <ranges>
+
+namespace tine::engine {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// After that, a command that was ended for its look has started again.
+constexpr std::chrono::seconds kLately{15};
+
+}  // namespace
+
+bool StoppedTests::HasLately(std::uint32_t test) const {
+  const MutexLock lock(mutex_);
+  return tests_.contains(test) && Clock::now() - tests_.at(test).parted < kLately;
+}
+
+std::uint64_t StoppedTests::size_bytes() const {
+  std::uint64_t size_bytes = 0;
+  const MutexLock lock(mutex_);
+  for (const auto& [number, test] : tests_) {
+    for (const auto& [name, part] : test.parting.files) size_bytes += part.bytes.size();
+  }
+  return size_bytes;
+}
+
+void StoppedTests::Add(std::uint32_t test, ViewOfTest parting, std::weak_ptr<TestWindow> window) {
+  const auto size_of = [](const ViewOfTest& view) {
+    std::uint64_t size_bytes = 0;
+    for (const auto& [name, part] : view.files) size_bytes += part.file_bytes;
+    return size_bytes;
+  };
+  const MutexLock lock(mutex_);
+  // An attempt that has started again may be behind.
+  if (tests_.contains(test) && size_of(tests_.at(test).parting) >= size_of(parting)) return;
+  tests_[test] = {.parting = std::move(parting), .window = std::move(window), .parted = Clock::now()};
+}
+
+ViewsOfTests StoppedTests::Parting() const {
+  ViewsOfTests views;
+  const MutexLock lock(mutex_);
+  for (const auto& [number, test] : tests_) views[number] = test.parting;
+  return views;
+}
+
+ViewsOfTests StoppedTests::Whole(std::uint64_t epoch, const Save& save) {
+  ViewsOfTests views;
+  const MutexLock lock(mutex_);
+  for (auto& [number, test] : tests_) {
+    if (!test.parting.is_partial) continue;
+    if (const std::shared_ptr<TestWindow> window = test.window.lock(); window && !test.whole) {
+      if (!test.question) test.question = window->Ask({.kind = TestLook::Kind::kWhole});
+      if (window->IsOpen(test.question)) {
+        views[number].is_partial = true;
+        continue;
+      }
+      test.whole = window->Await(test.question, Clock::now()).value_or(ViewOfTest());
+    }
+    if (!test.whole || test.whole->whole.empty()) continue;
+    views[number] = *test.whole;
+    const auto files = test.whole->whole | std::views::values;
+    if (std::exchange(test.saved_in, epoch) != epoch) save(number, {files.begin(), files.end()});
+  }
+  return views;
+}
+
+}  // namespace tine::engine

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <chrono>
+
+#include "base/mutex.h"
+#include "execute/task/test_window.h"
+
+namespace tine::engine {
+
+// What the tests of a run that is being aborted have left on this node. A parting look may end its test, and the lead
+// that took it may be lost or full, so every lead that asks is given the same. Thread-safe.
+class StoppedTests {
+ public:
+  // Whether the test has only just had its parting look, and so needs no other.
+  bool HasLately(std::uint32_t test) const;
+  std::uint64_t size_bytes() const;
+  void Add(std::uint32_t test, ViewOfTest parting, std::weak_ptr<TestWindow> window);
+  ViewsOfTests Parting() const;
+
+  // TestLook::Kind::kWhole of each whose parting look was partial. It never blocks. `save` is called with each test's
+  // files once they are all there, and again for each later `epoch`.
+  using Save = std::function<void(std::uint32_t test, std::vector<FileRef> files)>;
+  ViewsOfTests Whole(std::uint64_t epoch, const Save& save);
+
+ private:
+  struct Test {
+    ViewOfTest parting;
+    std::weak_ptr<TestWindow> window;
+    std::chrono::steady_clock::time_point parted;
+    std::shared_ptr<TestWindow::Question> question;
+    std::optional<ViewOfTest> whole;
+    std::optional<std::uint64_t> saved_in;
+  };
+
+  mutable Mutex mutex_;
+  std::map<std::uint32_t, Test> tests_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine::engine
