@@ -61,11 +61,12 @@ The parting look is of the present attempt, which may be behind, or may not exis
 | Append it to a chain of the input log | That only grows, and without a cluster it does not outlast the process |
 | **Save it with the run's progress, before it is shown** | Built. It is [the rule for a root's text](shown.md) |
 
-`ShownText` has the pieces of each log that a reader or a page was given. It drops their middle beyond 8 MiB for a test, or 96 MiB for all, and forgets a test once its result is saved.
-It cuts between chunks, so a new line changes one chunk and an index. A cancel or an abort merges the pieces with the parting look, if any log of that is behind. From then on no more is shown.
+`ShownText` has the pieces of each log that a reader or a page was given, and forgets a test once its result is saved. Only the last MiB of a log is in memory; the rest is sealed on the disk, and never written again.
+So a new line changes one chunk and an index. A cancel or an abort merges the pieces with the parting look. From then on no more is shown.
 The files of a test that has ended are shown only once its result is saved.
 
-A reader that is far behind would wait for a save at each piece. So the lead first takes the end of such a log, after which its middle changes nothing that is kept.
+A reader that is far behind would wait for a save at each piece. So the lead takes up to 16 MiB ahead of it, and saves that at once.
+At first it kept only 8 MiB of a test, and dropped the middle. [endings.md](endings.md) says why that went.
 
 Without a cluster the pieces are in a folder of their own, since a home's vault frees nothing while a run goes on.
 

@@ -155,6 +155,26 @@ def test_a_warning_signal_ends_no_node_and_no_task_in_a_folder_of_any_name(slurm
     assert slurm("tine", "cluster", "status", "--cluster", folder / "cluster").returncode == 0
 
 
+def test_a_warning_to_the_batch_shell_reaches_only_a_command_that_catches_it(slurm, tmp_path):
+    """H3307"""
+    (tmp_path / "night.sh").write_text("trap 'touch warned' HUP; touch began; until [ -e warned ]; do sleep 0.1; done; tine ls && touch ended")
+    job = slurm("sbatch", "--parsable", "--nodes", 1, "--output", "log", "--wrap", "exec tine-slurm night sh night.sh").stdout.strip()
+    wait_until((tmp_path / "began").exists, "the command has begun")
+    for warning in "USR1", "HUP":
+        assert slurm("scancel", "--batch", "--signal", warning, job).returncode == 0
+    wait_until(lambda: not slurm("squeue", "--noheader").stdout, "the job has ended")
+    assert (tmp_path / "ended").exists(), (tmp_path / "log").read_text()
+
+
+def test_each_job_of_an_array_has_only_its_own_hosts(slurm, tmp_path):
+    """H3307"""
+    wait = "touch began$SLURM_ARRAY_TASK_ID; until [ -e began1 ] && [ -e began2 ]; do sleep 0.1; done"
+    wrap = f"exec tine-slurm night$SLURM_ARRAY_TASK_ID sh -c '{wait}'"
+    slurm("sbatch", "--array", "1-2", "--nodes", 1, "--nodelist", "h1", "--oversubscribe", "--mem", 300, "--output", "log%a", "--wrap", wrap)
+    wait_until(lambda: not slurm("squeue", "--noheader").stdout, "the jobs have ended", timeout_s=200)
+    assert [re.findall(r"(\d+) nodes are up", (tmp_path / f"log{i}").read_text()) for i in (1, 2)] == [["1"], ["1"]]
+
+
 def test_an_allocation_joins_a_standing_cluster_and_leaves_it_at_its_end(slurm, tmp_path):
     def transients():
         return json.loads(slurm("tine", "cluster", "status", "--cluster", "farm", "--json").stdout)["transient_nodes"]

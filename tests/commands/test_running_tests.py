@@ -164,7 +164,7 @@ def test_a_line_that_is_all_that_a_test_has_flushed_is_shown_and_outlasts_a_sign
     assert running.wait().files["quiet/stdout.log"] == b"no end"
 
 
-def test_a_long_log_is_followed_whole_and_kept_without_its_middle(tine, compile_program, tmp_path):
+def test_a_long_log_is_followed_and_kept_whole(tine, compile_program, tmp_path):
     run = tine.submit("--tests", write_list(tmp_path, {"long": ["flood=6", "warn=done", "spin=1000000000000"]}), compile_program(SUBJECT))
     try:
         following = tine.start("logs", run, "--task", "long", "--follow")
@@ -172,9 +172,9 @@ def test_a_long_log_is_followed_whole_and_kept_without_its_middle(tine, compile_
     finally:
         tine.check("cancel", run, "--task", "long")
     kept = tine.wait(run).files["long/stdout.log"]
-    assert 4_000_000 < len(kept) < 4_200_000 and b"bytes of this test's text are left out here" in kept
     followed = following.wait()
-    assert set(followed.stdout) == {".", "\n"} and "no longer begins with all that is above" in followed.stderr, followed
+    assert len(kept) > 6_280_000 and kept == followed.stdout.encode()
+    assert set(followed.stdout) == {".", "\n"} and "no longer begins" not in followed.stderr, followed.stderr
 
 
 def test_what_is_no_test_is_named(tine, compile_program, tmp_path):

@@ -88,6 +88,19 @@ Disk* Disk::Holding(const fs::path& path) {
   return mount != mounted_.rend() && path.native().starts_with(mount->first.native()) ? mount->second : nullptr;
 }
 
+std::optional<std::uint64_t> Disk::FreeBytesAt(const fs::path& path) {
+  const Disk* disk = Holding(path);
+  return disk != nullptr ? disk->free_bytes_ : std::nullopt;
+}
+
+bool Disk::RefusesWrite(int fd, std::size_t end) {
+  if (std::ranges::none_of(mounted_, [](const auto& mount) { return mount.second->free_bytes_ == 0; })) return false;
+  struct stat status {};
+  std::error_code unknown;
+  return fstat(fd, &status) == 0 && std::cmp_greater(end, status.st_size) &&
+         FreeBytesAt(fs::read_symlink("/proc/self/fd/" + std::to_string(fd), unknown)) == 0;
+}
+
 bool Disk::Sync(const fs::path& path) {
   Disk* disk = Holding(path);
   struct stat status{};

@@ -31,6 +31,10 @@ class Disk {
   // clean: they can be read from the cache, but no later sync writes them.
   void FailNextSync(bool fails) { fails_next_sync_ = fails; }
   bool fails_next_sync() const { return fails_next_sync_; }
+  // It says that it has so much left, whatever is written. With none, no file can grow. By default it is never full.
+  void set_free_bytes(std::optional<std::uint64_t> bytes) { free_bytes_ = bytes; }
+  static std::optional<std::uint64_t> FreeBytesAt(const std::filesystem::path& path);
+  static bool RefusesWrite(int fd, std::size_t end);
   // For pwrite and pread, to which only those pages matter. A read passes the cache with O_DIRECT, or with this flag.
   static constexpr int kPastCacheFlag = O_NOATIME;
   static void OnWritten(int fd, std::size_t offset, std::size_t size);
@@ -78,6 +82,7 @@ class Disk {
   unsigned injuries_ = 0;
   unsigned times_emptied_ = 0;
   bool fails_next_sync_ = false;
+  std::optional<std::uint64_t> free_bytes_;
   std::map<ino_t, std::set<std::size_t>> dropped_pages_;
   std::optional<Files> replacement_ = Files();  // What the next life finds, if not what the last one left.
   std::map<ino_t, std::string> synced_files_;

@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 #include <pthread.h>
 #include <sys/single_threaded.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -189,6 +190,10 @@ ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   return count;
 }
 ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  if (Disk::RefusesWrite(fd, offset + size)) {
+    errno = ENOSPC;
+    return -1;
+  }
   const ssize_t count = AwaitDisk(/*is_sync=*/false) ? syscall(SYS_pwrite64, fd, bytes, size, offset) : -1;
   if (count > 0) Disk::OnWritten(fd, offset, count);
   return count;
@@ -200,7 +205,18 @@ int posix_fadvise(int fd, off_t /*offset*/, off_t /*size*/, int advice) noexcept
 ssize_t pread64(int fd, void* bytes, size_t size, off_t offset) { return pread(fd, bytes, size, offset); }
 ssize_t pwrite64(int fd, const void* bytes, size_t size, off_t offset) { return pwrite(fd, bytes, size, offset); }
 
-// A simulated disk is never full, and reserving space on it would take most of a simulation's time.
+int statvfs64(const char* path, struct statvfs64* status) noexcept {
+  static const auto real = reinterpret_cast<decltype(&statvfs64)>(dlsym(RTLD_NEXT, "statvfs64"));
+  if (real(path, status) != 0) return -1;
+  if (const auto free_bytes = Disk::FreeBytesAt(path))
+    status->f_bfree = status->f_bavail = *free_bytes / status->f_frsize;
+  return 0;
+}
+int statvfs(const char* path, struct statvfs* status) noexcept {
+  return statvfs64(path, reinterpret_cast<struct statvfs64*>(status));
+}
+
+// Reserving space on a simulated disk would take most of a simulation's time.
 int fallocate(int fd, int mode, off_t offset, off_t size) {
   return mode == 0 ? 0 : static_cast<int>(syscall(SYS_fallocate, fd, mode, offset, size));
 }

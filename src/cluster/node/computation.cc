@@ -304,7 +304,6 @@ void Computation::PrepareForAbort(const std::stop_token& stop) {
   const TimeLimit limit(LastReport::kPatience, stop);
   Errand errand(catalog_.peers, limit.token());
   std::vector<NodeId> nodes = WithSelf(run_->Workers(), catalog_);
-  std::vector<NodeId> answering;
   for (bool is_first = true; is_first || (!nodes.empty() && Sleep(LastReport::kPollInterval, limit.token()));
        is_first = false) {
     const std::vector<NodeId> asked = std::exchange(nodes, {});
@@ -312,12 +311,16 @@ void Computation::PrepareForAbort(const std::stop_token& stop) {
     const MutexLock lock(forked_mutex_);
     for (std::size_t i = 0; i < asked.size(); ++i) {
       if (!reports[i]) continue;
-      if (is_first) answering.push_back(asked[i]);
       if (reports[i]->has_uncommitted) nodes.push_back(asked[i]);
       for (const auto& [task, count] : reports[i]->forked) forked_[task] = std::max(forked_[task], count);
     }
   }
-  if (entry().level >= kLevelOfCommands && !stop.stop_requested()) tests_.TakePartingLooks(answering, stop);
+  PartFromTests(stop);
+}
+
+void Computation::PartFromTests(const std::stop_token& stop) {
+  if (entry().level < kLevelOfCommands || stop.stop_requested()) return;
+  tests_.TakePartingLooks(WithSelf(run_->Workers(), catalog_), stop);
 }
 
 Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {

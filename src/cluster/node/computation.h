@@ -53,6 +53,8 @@ class Computation {
   // While its tasks still run: Engine::PrepareForAbort, on every node that has any, and a parting look at its
   // tests. It waits only briefly.
   void PrepareForAbort(const std::stop_token& stop);
+  // Only the last of that. If the tasks have been stopped already, the tests leave what their nodes saw then.
+  void PartFromTests(const std::stop_token& stop);
   bool has_stopped_tests() { return tests_.has_parting(); }
   // Writes all that a run which is being aborted has to show. See RecordWithSalvage.
   Result<RunRecord> SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop);

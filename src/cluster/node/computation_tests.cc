@@ -11,10 +11,13 @@ bool HasEveryTestEnded(const RunEntry& run) { return run.verification && run.ver
 ViewsOfTests LookAtTestsOn(Peers& peers, RunId run, std::span<const NodeId> nodes, std::optional<std::uint32_t> only,
                            const TestLook& look) {
   const auto size_of = [](const ViewOfTest& view) {
-    std::uint64_t size_bytes = 0;
-    for (const auto& [name, part] : view.files) size_bytes += part.file_bytes;
-    for (const auto& [name, file] : view.whole) size_bytes += file.size;
-    return size_bytes;
+    std::pair<std::uint64_t, std::uint64_t> shown_and_all;
+    for (const auto& [name, part] : view.files) {
+      shown_and_all.first += part.bytes.size();
+      shown_and_all.second += part.file_bytes;
+    }
+    for (const auto& [name, file] : view.whole) shown_and_all.first += file.size;
+    return shown_and_all;
   };
   ViewsOfTests all;
   for (Result<ViewsOfTests>& views : Errand(peers).AskAll(nodes, LookAtTests{run, only, look})) {

@@ -293,6 +293,7 @@ Result<> Lead::RecordAbort(const Error& why) {
   }
   std::string reason = why.message;
   if (const auto running = computation()) {
+    if (status == RunStatus::kAborted) (*running)->PartFromTests(life_.get_token());
     Recorder recorder(catalog_, **running, start_, RecorderHooks(), life_.get_token());
     // A full disk might take a record that leaves out whatever is in no pack.
     const bool may_move = status == RunStatus::kAborted && (known().entry.progress || (*running)->has_stopped_tests());

@@ -53,6 +53,7 @@ class Roles {
   bool is_introduced() const { return census_taker_.is_introduced(); }
   Peers& peers() { return peers_; }
   Holdings& holdings() { return holdings_; }
+  Leads& leads() { return leads_; }
   etcd::Era era() const { return eras_.era(); }
   SharedLogReplica& logs() { return logs_; }
 

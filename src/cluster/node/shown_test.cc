@@ -124,6 +124,82 @@ TEST(Shown, IsKeptByAnAbortUnderRandomFaults) {
   });
 }
 
+// L3001. Whatever has happened until then, any two disks may be lost at once.
+TEST(Shown, OutlastsAnyTwoDisksAmidFullOnesAndChangesOfLead) {
+  CheckScenario(12, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    Siege siege(cluster, scenario, Regression(/*hangs=*/true));
+    Dice& dice = cluster.dice();
+    std::vector<NodeId> nodes = cluster.config().AllNodes();
+    cluster.RunFor(dice.Below(12'000ms));
+    // The lead and one other keep their room. With a little left, a disk takes progress but no pack.
+    std::swap(nodes[0], *std::ranges::find(nodes, siege.run().entry().lead.node));
+    std::swap(nodes[1], nodes[1 + dice.Below(nodes.size() - 1)]);
+    const std::uint64_t free_bytes = dice.OneIn(2) ? 0 : 45 << 20;
+    for (const NodeId node : nodes | std::views::drop(2)) cluster.disk(node).set_free_bytes(free_bytes);
+    cluster.RunFor(dice.Below(15'000ms));
+    if (free_bytes > 0 || dice.OneIn(3)) cluster.Crash(nodes[0], 1s);
+    cluster.RunFor(15s);
+    if (free_bytes == 0) siege.Cancel();
+    cluster.RunFor(15s);
+    for (const NodeId node : nodes | std::views::take(2)) scenario.Empty(node);
+    siege.Cancel();
+    cluster.RunFor(5s);
+    for (const NodeId node : nodes) cluster.disk(node).set_free_bytes(std::nullopt);
+    CheckAgainstWholeRun(cluster, scenario, siege.run());
+  });
+}
+
+// L3001. Every node leads as many runs as it may, so none takes this one up again.
+TEST(Shown, IsRepairedWhileItsRunWaitsForItsTurn) {
+  CheckScenario(
+      1, 3,
+      [](SimulatedCluster& cluster, Scenario& scenario) {
+        Siege siege(cluster, scenario, Regression(/*hangs=*/true));
+        scenario.Await("all is shown", [&] { return siege.run().shown_verdicts() == 11; });
+        std::deque<ModelClient> others;
+        for (int i = 0; i < 80; ++i) {
+          ModelClient& other = others.emplace_back(cluster, [](const TaskId&) -> Script { return {{Op::kSpin}}; });
+          other.SetPriority(1);
+          scenario.Finish("another is submitted", [&] { other.Submit(); });
+          cluster.RunFor(600ms);
+        }
+        std::vector<NodeId> nodes = cluster.config().AllNodes();
+        while (!nodes.empty()) {  // Its lead goes first, and its next lead last.
+          const NodeId lead = siege.run().entry().lead.node;
+          const NodeId node =
+              *std::ranges::min_element(nodes, {}, [&](NodeId one) { return (one == lead) != (nodes.size() == 3); });
+          std::erase(nodes, node);
+          cluster.Crash(node, node == lead ? 10s : 500ms);
+          cluster.disk(node).Empty();
+          cluster.RunFor(30s);
+        }
+        siege.Cancel();
+        for (ModelClient& other : others)
+          scenario.Finish("another is cancelled", [&] { other.Stop(/*remove=*/false); });
+        CheckAgainstWholeRun(cluster, scenario, siege.run());
+      },
+      /*slots=*/4);
+}
+
+// B3610.
+TEST(Shown, ALateMessageDoesNotReviveARunThatHasEnded) {
+  CheckScenario(2, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    Onlooker run(cluster, Regression());
+    scenario.Finish("it is submitted", [&] { run.Start(); });
+    const StoredEntry early{run.entry(), /*revision=*/1};
+    scenario.Finish("it ends", [&] { run.AwaitEnd(); });
+    cluster.RunFor(2s);
+    const NodeId lead = early.entry.lead.node;
+    bool is_done = false;
+    cluster.threads().Start(lead, [&] {
+      cluster.roles(lead)->leads().Learn(early);
+      if (cluster.roles(lead)->leads().Find(early.entry.id)) cluster.Breach("it is led again");
+      is_done = true;
+    });
+    scenario.Await("the message has come", [&] { return is_done; });
+  });
+}
+
 // Once it has shown something, the lead is lost, and the holders of its progress are down for `time`.
 std::vector<NodeId> LoseLeadAndHolders(SimulatedCluster& cluster, Scenario& scenario, Onlooker& run, Duration time) {
   scenario.Await("much is shown", [&] { return run.shown_verdicts() >= 11 && run.shown_bytes() > 100; });
@@ -159,6 +235,7 @@ TEST(Shown, TheWaitEndsWhenTheHoldersAreRemovedOrTheRunIs) {
   CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
     Siege siege(cluster, scenario, Regression(/*hangs=*/true));
     const std::vector<NodeId> holders = LoseLeadAndHolders(cluster, scenario, siege.run(), kForever);
+    siege.run().AllowLoss();
     siege.Cancel();
     scenario.Finish("they are given up", [&] {
       cluster.dice().OneIn(2) ? scenario.administrator().RemoveByForce(holders) : siege.run().client().Stop(true);
@@ -172,6 +249,7 @@ TEST(Shown, IsLostWithAllThreeOfItsDisks) {
   CheckScenario(2, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
     Siege siege(cluster, scenario, Regression(/*hangs=*/true));
     const std::vector<NodeId> holders = LoseLeadAndHolders(cluster, scenario, siege.run(), 60s);
+    siege.run().AllowLoss();
     siege.Cancel();
     for (const NodeId node : holders) cluster.disk(node).Empty();
     scenario.Finish("it ends", [&] {

@@ -53,6 +53,9 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   is_under_way_ = true;
   const bool is_test = start_.ticket->job.tests && !id().task.is_root() && !start_.remake;
   Result<schedule::Answer> answer = is_test ? RunTest(pooled, outcome.cost) : RunAndPack(pooled, outcome.cost);
+  if (std::optional<ViewOfTest> left = window_.TakeLastWords(); left && can_be_looked_at() && !has_last_words_) {
+    site_->stopped_tests.AddLastWords(id().task.number(), *std::move(left));
+  }
   is_under_way_ = false;
   window_.Close();
   if (const Error* why = why_it_gave_way_; why != nullptr && !answer) {

@@ -46,6 +46,9 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   TurnWatch& turn_watch() { return turn_watch_; }
   // Whether it is under way, at a test of a list.
   bool can_be_looked_at() const { return is_under_way_ && is_at_test() && !start_.remake; }
+  // Whatever the reason for stopping a test, its run may be aborted before another attempt has come as far. This blocks
+  // for a moment at most.
+  void KeepLastWords();
   TestWindow* test_window() override { return &window_; }
 
  private:
@@ -167,6 +170,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Sleeper sleeper_;
   TurnWatch turn_watch_;
   TestWindow window_;
+  std::atomic<bool> has_last_words_ = false;
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.
   std::map<std::uint32_t, std::vector<schedule::Ending>> taken_;
   bool is_behind_ = false;  // The last look ahead was long, so there may be more to see at once.

@@ -47,6 +47,22 @@ ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, c
   return is_abort ? stopped.Parting() : views;
 }
 
+void Driver::StopTest(const std::shared_ptr<Site>& site, const std::shared_ptr<Attempt>& attempt) {
+  // It is stopped even if the job is dropped.
+  const std::shared_ptr<void> stop(nullptr, [site, attempt, expected = site->stopped_tests.ExpectLastWords()](
+                                                void* /*nothing*/) { attempt->Stop(); });
+  if (site->stopped_tests.HasLately(attempt->id().task.number())) return;
+  purger_.Post([stop, attempt] { attempt->KeepLastWords(); });
+}
+
+void Attempt::KeepLastWords() {
+  constexpr std::chrono::milliseconds kPatience{250};
+  const auto question = window_.Ask(TestWindow::LookAtLastWords());
+  std::optional<ViewOfTest> view = window_.Await(question, std::chrono::steady_clock::now() + kPatience);
+  has_last_words_ = view.has_value();
+  if (view) site_->stopped_tests.AddLastWords(id().task.number(), *std::move(view));
+}
+
 void Attempt::NameGivenUpTests(std::string& message) {
   static const RE2 kGivenUp(R"((task 0\.(\d+)) could not be run)");
   if (!start_.ticket->job.tests || !RE2::PartialMatch(message, kGivenUp) || !site_->context) return;

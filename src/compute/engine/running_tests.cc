@@ -148,6 +148,9 @@ Result<bool> RunningTests::Cancel(std::uint32_t test, const std::string& user) {
   if (!run_.IsCancelled(test)) {
     if (hooks_.was_joined(test)) return false;
     TRY(Complete(test, ViewOfTest()));  // Before the look, which ends a command.
+    // This has it commit its logged values, so that a debugger can run it as far. A parting look must not wait for
+    // that.
+    Look(test, {.kind = TestLook::Kind::kEnds, .most_bytes = kChunkBytes});
     const TestLook look{.kind = TestLook::Kind::kParting, .most_bytes = kMostBytesOfCancelled};
     Cancellation left = TRY(Complete(test, Look(test, look).value_or(ViewOfTest())));
     left.user = user;
@@ -177,7 +180,13 @@ Result<> RunningTests::CheckFailures() {
 }
 
 void RunningTests::TakePartingLooks(std::span<const NodeId> nodes, const std::stop_token& stop) {
-  if (test_count_ > 0) KeepParting(Part(hooks_.look, nodes, run_.progress().running, hooks_.level, stop));
+  if (const MutexLock lock(mutex_); test_count_ == 0 || has_parted_) return;
+  // Also those that are only suspected of having failed, if they have a test.
+  std::set<NodeId> all(nodes.begin(), nodes.end());
+  for (const ChildState& child : run_.Observe().children) {
+    if (const auto node = child.has_ended ? std::nullopt : run_.FindNodeOfTest(child.number)) all.insert(*node);
+  }
+  KeepParting(Part(hooks_.look, std::vector(all.begin(), all.end()), run_.progress().running, hooks_.level, stop));
 }
 
 // The first look is quick, and needs no disk. So it is what a test leaves if its whole files cannot be saved.
@@ -201,6 +210,7 @@ ViewsOfTests RunningTests::Part(const LookOn& look, std::span<const NodeId> node
 
 void RunningTests::KeepParting(ViewsOfTests views) {
   const MutexLock lock(mutex_);
+  has_parted_ = true;
   parting_.merge(views);
 }
 

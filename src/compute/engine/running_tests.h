@@ -44,7 +44,7 @@ class RunningTests {
   // It may be called as often as one likes, by one thread.
   Result<> CheckFailures();
 
-  // For a run that is about to be aborted, while the tests on those nodes still run.
+  // For a run that is being aborted, if possible while the tests on those nodes still run. Only the first call counts.
   void TakePartingLooks(std::span<const NodeId> nodes, const std::stop_token& stop);
   // The same in two steps, for a lead that has no RunningTests yet.
   static ViewsOfTests Part(const LookOn& look, std::span<const NodeId> nodes, std::uint64_t running_tasks, Level level,
@@ -76,6 +76,7 @@ class RunningTests {
   Mutex mutex_;  // Never held while a hook is called.
   std::optional<std::uint32_t> cancelling_ GUARDED_BY(mutex_);
   bool is_aborted_ GUARDED_BY(mutex_) = false;
+  bool has_parted_ GUARDED_BY(mutex_) = false;
   ShownText shown_ GUARDED_BY(mutex_){hooks_.store};
   ViewsOfTests parting_ GUARDED_BY(mutex_);
 };

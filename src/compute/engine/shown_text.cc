@@ -249,9 +249,11 @@ Result<std::map<std::string, FileRef>> ShownText::WriteFilesOf(std::uint32_t num
 Result<> ShownText::ReadWith(Pieces pieces, const ViewOfTest& parting, const std::string& name,
                              const TakeBytes& take) const {
   if (const auto part = parting.files.find(name); part != parting.files.end()) {
-    const std::map<std::uint64_t, ByteView> last = PiecesOf(part->second);
-    if (!std::ranges::all_of(last, [&](const auto& one) { return Agrees(pieces, one.first, one.second); }))
-      pieces.clear();
+    std::map<std::uint64_t, ByteView> last = PiecesOf(part->second);
+    const bool agrees =
+        std::ranges::all_of(last, [&](const auto& one) { return Agrees(pieces, one.first, one.second); });
+    // A file can be written again. Text cannot, so then the look is of an earlier attempt, which had logged nothing.
+    if (!agrees) IsText(name) ? last.clear() : pieces.clear();
     for (const auto& [offset, bytes] : last) Insert(pieces, offset, bytes);
   }
   for (std::uint64_t end = 0; const auto& [offset, piece] : pieces) {

@@ -15,6 +15,10 @@ class StoppedTests {
   bool HasLately(std::uint32_t test) const;
   std::uint64_t size_bytes() const;
   void Add(std::uint32_t test, ViewOfTest parting, std::weak_ptr<TestWindow> window);
+  // For any other end of an attempt that has no result. It is often tried again, so only the latest few are kept.
+  void AddLastWords(std::uint32_t test, ViewOfTest view);
+  // While this lives, Parting waits for a moment.
+  std::shared_ptr<void> ExpectLastWords() const { return expected_; }
   ViewsOfTests Parting() const;
 
   // TestLook::Kind::kWhole of each whose parting look was partial. It never blocks. `save` is called with each test's
@@ -27,11 +31,13 @@ class StoppedTests {
     ViewOfTest parting;
     std::weak_ptr<TestWindow> window;
     std::chrono::steady_clock::time_point parted;
+    bool is_last_words = false;
     std::shared_ptr<TestWindow::Question> question;
     std::optional<ViewOfTest> whole;
     std::optional<std::uint64_t> saved_in;
   };
 
+  const std::shared_ptr<int> expected_ = std::make_shared<int>();  // Each other owner is one that is expected.
   mutable Mutex mutex_;
   std::map<std::uint32_t, Test> tests_ GUARDED_BY(mutex_);
 };

@@ -4,7 +4,7 @@ namespace tine::schedule {
 
 std::vector<StartedChild> Forks::ListStartedChildren() const {
   constexpr std::uint32_t kMostLookedAt = 1'000'000;
-  constexpr std::size_t kMostEnded = 100'000;
+  constexpr std::size_t kMostEnded = 100'000;  // And then as many more that have failed.
   // The run's steps tell of children that were joined, but only once they have been saved.
   constexpr std::uint32_t kMostJoined = 10'000;
   std::vector<StartedChild> children;
@@ -14,7 +14,7 @@ std::vector<StartedChild> Forks::ListStartedChildren() const {
     std::uint32_t joined = fork.unfinished.empty() ? fork.count : boost::icl::first(fork.unfinished);
     if (!fork.ready.empty()) joined = std::min(joined, fork.ready.begin()->first);
     for (std::uint32_t index = joined - std::min(joined, kMostJoined); index < fork.count; ++index) {
-      if (++looked_at > kMostLookedAt || children.size() == kMostEnded) break;
+      if (++looked_at > kMostLookedAt || children.size() == 2 * kMostEnded) break;
       if (boost::icl::contains(fork.unfinished, index)) continue;
       StartedChild& child = children.emplace_back(id.first_child + index);
       if (const auto ready = fork.ready.find(index); ready != fork.ready.end()) {
@@ -22,6 +22,7 @@ std::vector<StartedChild> Forks::ListStartedChildren() const {
       } else if (const std::optional<Lineage::Done> done = lineage_.FindDone(fork.family->ChildId(index))) {
         child.answer = done->record->answer;
       }
+      if (children.size() > kMostEnded && !child.answer.has_failed) children.pop_back();
     }
   }
   for (const auto& [task, loan] : loans_) {

@@ -3,9 +3,11 @@
 #include <csignal>
 
 #include "abi/skipping.h"
+#include "base/error_code.h"
 #include "execute/program/instruction.h"
 #include "execute/task/fork_calls.h"
 #include "execute/task/inline_forks.h"
+#include "execute/task/test_window.h"
 #include "execute/task/tool_calls.h"
 
 namespace tine {
@@ -69,7 +71,12 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   if (!ended_) stop = TRY(from != nullptr ? Resume(*from) : Enter());
   while (stop) {
     if (host_.IsParked()) stop = TRY(StandStill(*std::move(stop)));
-    stop = TRY(Dispatch(TRY(CheckpointIfDue(TRY(AnswerLooks(*std::move(stop)))))));
+    Result<std::optional<Stop>> next = Dispatch(TRY(CheckpointIfDue(TRY(AnswerLooks(*std::move(stop))))));
+    // After any other error its memory may be in no state to be read.
+    if (!next && next.error().code == ErrorCode::kToolUnfit && window_ != nullptr && !rollback_.is_active()) {
+      window_->LeaveLastWords(std::bind_front(&Attempt::View, this));
+    }
+    stop = TRY(std::move(next));
   }
   ExplainFailedBoot();
 

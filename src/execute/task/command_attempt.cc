@@ -67,7 +67,9 @@ Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheck
   CommandSpec spec = TRY(Describe());
   spec.from = from;
   TRY(PlanTimeout(spec));
-  const CommandOutcome outcome = TRY(RunToEnd(std::move(spec), stop));
+  const Result<CommandOutcome> ran = RunToEnd(std::move(spec), stop);
+  if (!ran && window_ != nullptr) window_->LeaveLastWords(std::bind_front(&CommandAttempt::View, this, std::nullopt));
+  const CommandOutcome outcome = TRY(ran);
   if (is_parting_ && outcome.ending == Ending::kTimedOut) return std::unexpected(Part(stop));
   TRY(LogTimeout(outcome));
   TaskResult result = TRY(Conclude(outcome));

@@ -68,6 +68,8 @@ void TestWindow::AnswerAtJoin() {
   if (is_asked_ && viewer_at_join_) Answer(viewer_at_join_);
 }
 
+void TestWindow::LeaveLastWords(const Viewer& viewer) { last_words_ = TryToView(viewer, LookAtLastWords()); }
+
 void TestWindow::Close() {
   const MutexLock lock(mutex_);
   is_closed_ = true;

@@ -19,6 +19,8 @@ class TestWindow {
  public:
   using Viewer = std::function<Result<ViewOfTest>(const TestLook&)>;
   struct Question;
+  // For an attempt that ends with no result, other than by a cancel or an abort that its lead has prepared.
+  static TestLook LookAtLastWords() { return {.kind = TestLook::Kind::kParting, .most_bytes = 256 << 10}; }
 
   std::shared_ptr<Question> Ask(TestLook look);
   // Nothing, if the attempt has failed or ended, or has given no view by then.
@@ -35,6 +37,9 @@ class TestWindow {
   // For a test that waits for its children, and so makes no stop. It may be null.
   void set_viewer_at_join(Viewer viewer) { viewer_at_join_ = std::move(viewer); }
   void AnswerAtJoin();
+  // For an attempt that fails by itself, if it can still be viewed.
+  void LeaveLastWords(const Viewer& viewer);
+  std::optional<ViewOfTest> TakeLastWords() { return std::exchange(last_words_, std::nullopt); }
   // No more will be answered.
   void Close();
 
@@ -45,6 +50,7 @@ class TestWindow {
   bool is_closed_ GUARDED_BY(mutex_) = false;
   std::atomic<bool> is_asked_ = false;
   Viewer viewer_at_join_;
+  std::optional<ViewOfTest> last_words_;
 };
 
 }  // namespace tine

@@ -19,7 +19,7 @@ constexpr std::uint64_t kMostWholeBytes = 16ULL << 30;
 
 bool IsText(const std::string& name) { return name == kStdoutLog || name == kStderrLog; }
 
-// A file or a folder of the test's own that has such a name is given another only when the test ends.
+// A file or a folder of the test's own that has such a name is given another.
 bool HasNameOfText(const std::string& name) { return IsText(name.substr(0, name.find('/'))); }
 
 }  // namespace
@@ -135,7 +135,10 @@ Result<Bytes> UnfinishedFiles::ReadWithoutMiddle(const File& file, std::uint64_t
 Result<std::optional<UnfinishedFiles::File>> UnfinishedFiles::Open(const std::string& name) {
   if (!IsText(name)) {
     if (has_only_text_ || !IsPlainRelativeName(name) || HasNameOfText(name)) return std::nullopt;
-    return TRY(OpenOwn(name)).transform([](Piece piece) { return File{std::move(piece)}; });
+    std::optional<Piece> own = TRY(OpenOwn(name));
+    const std::string stem = name.substr(0, name.rfind('.'));
+    if (!own && IsText(stem) && name == stem + TestText::kOwnSuffix) own = TRY(OpenOwn(stem));
+    return std::move(own).transform([](Piece piece) { return File{std::move(piece)}; });
   }
   File parts;
   if (const auto earlier = earlier_.find(name); earlier != earlier_.end()) {
@@ -193,6 +196,9 @@ Result<std::vector<std::pair<std::string, UnfinishedFiles::File>>> UnfinishedFil
   std::set<std::string> names;
   for (std::string& name : TRY(files_.Names())) names.insert(std::move(name));
   for (const OutboxContents::FileChange& change : changes_) names.emplace(change.name);
+  for (const std::string text : {kStdoutLog, kStderrLog}) {
+    if (names.contains(text)) names.insert(text + TestText::kOwnSuffix);
+  }
   std::erase_if(names, [&](const std::string& name) {
     const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
     return HasNameOfText(name) || (name.ends_with(".log") || std::ranges::any_of(globs, matches)) != logs;

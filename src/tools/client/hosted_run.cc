@@ -85,6 +85,7 @@ class Supervisor {
   // Once Compute has failed.
   Result<RunRecord> Salvage(const Error& why) {
     TRY(published_.state());
+    tests_.TakePartingLooks(/*nodes=*/{}, /*stop=*/{});
     tine::Salvage salvage = run_.Gather({});
     salvage.packed = node_.checkpoints().Finish();
     node_.progress().AddPacksTo(salvage.packed);

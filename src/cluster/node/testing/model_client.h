@@ -45,6 +45,7 @@ class ModelClient : private Courier {
   std::optional<etcd::Era> era() const { return era_; }
   // Before Submit.
   void NameJob(std::string name) { spec_.name = std::move(name); }
+  void SetPriority(std::int32_t priority) { spec_.priority = priority; }
   // For requests of one's own, as this user.
   Courier& courier() { return *this; }
 

@@ -64,6 +64,9 @@ void Onlooker::ReadLogs() {
   if (!record || !record->reason.empty()) return;
   RemoteBlobs blobs(client_.courier(), {lead}, client_.run());
   const Result<std::string> text = TextOf(*record, blobs);
+  if (text && !text->starts_with(logged_) && entry().lead.node == lead && !may_have_lost_) {
+    cluster_.Breach(fmt::format("{} bytes of its text were shown, and then {}", logged_.size(), text->size()));
+  }
   if (text && text->size() > logged_.size()) logged_ = *text;
 }
 
@@ -72,7 +75,9 @@ void Onlooker::ReadVerdicts() {
   if (!activity) return;
   waiting_for_ = activity->waiting_for;
   for (const ChildState& child : activity->children) {
-    if (child.has_ended) verdicts_[child.number] = !child.failure;
+    if (child.has_ended && verdicts_.try_emplace(child.number, !child.failure).first->second != !child.failure) {
+      cluster_.Breach(fmt::format("child {} has been shown with two verdicts", child.number));
+    }
   }
 }
 

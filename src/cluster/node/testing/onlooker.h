@@ -16,6 +16,8 @@ class Onlooker {
   RunEntry entry() const { return cluster_.entries().at(client_.run()); }
   std::size_t shown_bytes() const { return std::max(followed_.size(), logged_.size()); }
   std::size_t shown_verdicts() const { return verdicts_.size(); }
+  // For faults beyond what is promised. Otherwise it is a breach if a lead shows less text than it or another had.
+  void AllowLoss() { may_have_lost_ = true; }
   // What its lead last said that it waits for.
   const std::string& waiting_for() const { return waiting_for_; }
 
@@ -42,6 +44,7 @@ class Onlooker {
   std::string logged_;
   std::map<std::uint32_t, bool> verdicts_;
   std::string waiting_for_;
+  bool may_have_lost_ = false;
 };
 
 }  // namespace tine::simulation

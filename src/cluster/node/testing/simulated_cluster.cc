@@ -322,6 +322,16 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) { return part.holders.size() < CopiesDue(entry.id); };
+  // What was shown may lack only the copy of one node that is away.
+  const auto lacks_two = [&](const Part& part) { return part.holders.size() + 1 < CopiesDue(entry.id); };
+  if (before.stage == RunStage::kOpen && entry.stage == RunStage::kRecorded && entry.must_keep_progress() &&
+      std::ranges::any_of(entry.parts, lacks_two)) {
+    Breach(fmt::format("run {}: what it had shown was recorded with too few copies", ToString(entry.id)));
+  }
+  if (entry.progress && entry.progress != before.progress && !is_in_doubt &&
+      entry.progress->holders.size() < CopiesDue(entry.id)) {
+    Breach(fmt::format("run {}: its progress was saved with too few copies", ToString(entry.id)));
+  }
   // One that was being aborted makes do with fewer, and is put back as open if etcd forgets it, only to be aborted
   // again.
   const bool may_be_put_back = forgotten_.contains(entry.id) && entry.epoch > Epoch{} && is_in_doubt;

@@ -1,0 +1,21 @@
+# L3003: a cancel drops the middle of a long log
+
+**Status:** partly fixed
+
+**Found by:** a reader of the manual's own caveats, as X1. Later testers found L3545 and L3548.
+
+**Showed:** `tine logs` had shown 300,000 lines, and the cancelled run had under half of them. A waveform that did not fit in 8 MiB was dropped. On a nearly full lead, shown text was left out altogether.
+
+**Cause:** Shown text and parting looks were kept in the lead's memory, and so had a limit.
+
+**Fix:** All shown text is sealed on the disk, and no lack of room leaves it out. At an abort, a test's node saves all its files in a pack. A cancel of one test keeps all that was shown, compressed, or is refused.
+
+What is left: of what nobody had read, a cancel of one test keeps only 4 MiB. Its files are in the input log, and [endings.md](../endings.md#a-cancel-of-one-test) says why.
+
+**Test:** `tests/durability/test_every_ending.py`, and the seeds of `src/compute/engine/shown_text_test.cc` against a set of intervals. `test_a_cancelled_test_keeps_a_long_log_that_nobody_had_read` is expected to fail.
+
+**Cost:** COST3003
+
+**Breaks:** P157.
+
+**Known issue:** `tine cancel --task` keeps only 4 MiB of what nobody had read of the test's logs and files; read a long log first, or cancel the whole run.
