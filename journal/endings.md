@@ -34,7 +34,8 @@ An abort used to make do with any number of holders, so that a cancel always end
 | Rule | Cost |
 |---|---|
 | Always wait for three | On three nodes with one down, no job that has shown anything could be cancelled and fetched |
-| **Wait for three, unless just one node is away** | Built. The absent node's copy cannot be read anyway, and repair adds the third. A node that is up and full is waited for, since it has a copy to lose |
+| Wait for three, unless one node is away | Built first. On three nodes with one full disk, neither a cancel nor a `--timeout` ended a job that waited for room, and three fault tests failed |
+| **The same, but one full node of three is excused too** | Kept. The run then has two copies, and counts as short until repair adds the third. That part of L3001 is open |
 
 ## Repair of a run that waits
 

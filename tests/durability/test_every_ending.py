@@ -165,6 +165,17 @@ def test_an_abort_waits_for_room_for_every_copy(small_disks, compile_program, tm
     assert ended.files["good/stdout.log"] == b"hello\n" and len(ended.result["replicas"]) == 3, ended.result
 
 
+@needs_disks
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, reason="L3001: it makes do with two, so that a cancel can end a job there")
+def test_an_abort_beside_one_full_disk_of_three_keeps_three_copies(small_disks, compile_program, tmp_path):
+    cluster = small_disks
+    run = cluster.submit("--tests", write_list(tmp_path, {"good": ["say=hello"], "hung": ["hang"]}), compile_program(SUBJECT))
+    await_verdicts(cluster, run, good="passed")
+    fill(disk_of(next(node for node in cluster.nodes() if node["id"] != cluster.lead_of(run))))
+    assert cluster("cancel", run).code == 4 or len(cluster.wait(run).result["replicas"]) == 3
+
+
 def test_an_abort_keeps_a_cancel_that_has_no_result_yet(service, compile_program, tmp_path):
     program = compile_program("#include <tine/tine.h>\nint main() { for (volatile bool boots = true; boots;) continue; tine_branch(); }")
     run = service.submit("--tests", write_list(tmp_path, {"one": [], "two": []}, branch_at="call"), program)

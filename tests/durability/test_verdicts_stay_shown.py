@@ -1,9 +1,11 @@
 """W450: `tine tests` never takes back the verdict of a child that is not yet joined."""
 
+import contextlib
 import json
 
 import pytest
 
+from harness.listed import verdicts
 from harness.processes import wait_until
 
 pytestmark = pytest.mark.cluster
@@ -43,3 +45,28 @@ def test_verdicts_stay_while_a_new_lead_boots_and_while_it_aborts(start_cluster,
     while cancelling.process.poll() is None:
         look_strictly()
     wait_until(lambda: look_strictly().get("0.0") == "unfinished", "it is aborted")
+
+
+@pytest.mark.xfail(strict=True, reason="W3126: a child is judged before its join, which may find a conflict")
+def test_a_child_that_is_shown_as_passed_does_not_fail_at_its_join(tine, compile_program, tmp_path):
+    program = compile_program("""
+        #include <tine/tine.h>
+        #include <unistd.h>
+        volatile std::size_t shared;
+        int main() {
+          tine::parallel_for(3, [](std::size_t child) {
+            while (child == 0 && tine::io::read("gate", 0, 1).at(0) == std::byte{'0'}) usleep(100'000);
+            if (child > 0) shared = child;
+          });
+        }""")
+    (gate := tmp_path / "gate").write_text("0")
+    running = tine.start_run("--slots", 3, "--live", f"gate={gate}", program)
+    run = wait_until(running.run_id, "the run is accepted")
+    wait_until(lambda: verdicts(tine, run).get("0.1") == "passed" and "0.2" in verdicts(tine, run), "two have begun")
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: verdicts(tine, run)["0.2"] != "running", "the last is shown", timeout_s=10)
+    shown = verdicts(tine, run)["0.2"]
+    with gate.open("r+") as opened:
+        opened.write("1")
+    running.wait()
+    assert shown in ("running", verdicts(tine, run)["0.2"])

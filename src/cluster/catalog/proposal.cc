@@ -220,15 +220,17 @@ Result<std::vector<Member>> Proposal::HoldersOf(std::size_t part, const ClusterV
   return holders;
 }
 
-// All other holders let go once the run is settled, so what was shown must keep all its copies. The one exception is a
-// single node that is down or does not answer. Its copy cannot be read anyway, and repair makes up for it.
+// All other holders let go once the run is settled, so what was shown must keep all its copies. It may lack one, until
+// repair, for a single node that is away; or that is full, in a cluster which has no other. Or else no cancel or
+// timeout could end a job there.
 bool Proposal::MustWaitForMoreThan(std::size_t copies, std::size_t part, const ClusterView& view) const {
   const bool has_more_now = recorded_ ? copies < (*recorded_)[part].holders.size() : entry_.must_keep_progress();
   if (copies == 0 || !has_more_now) return copies == 0;
-  std::size_t unreached = 0;
+  std::size_t failed = 0;
   for (const auto& [node, error] : failures_) {
     if (!view.live.contains(node)) continue;
-    if (error.kind == ErrorKind::kAbort || ++unreached > 1) return true;
+    const bool has_spare_node = view.hosts.size() - view.removed.size() > view.copies();
+    if ((error.kind == ErrorKind::kAbort && has_spare_node) || ++failed > 1) return true;
   }
   return copies + 1 < view.copies();
 }

@@ -61,11 +61,12 @@ TEST(Proposal, AnAbortIsNotLeftToALeadThatMayBeCutOff) {
 TEST(Proposal, AnAbortWaitsForRoomForEveryCopyOfWhatWasShown) {
   RunEntry entry = AnsweredRun(RunStage::kRecorded);
   entry.status = RunStatus::kAborted;
-  const Failures full = {{NodeId{1}, kDiskFull}};
+  const Failures full = {{NodeId{1}, kDiskFull}, {NodeId{2}, kDiskFull}};
   EXPECT_TRUE(CarryOut(entry, ViewOf(3), full));
   entry.progress.emplace();
   EXPECT_EQ(CarryOut(entry, ViewOf(3), full).error().kind, ErrorKind::kAbort);
-  EXPECT_EQ(CarryOut(entry, ViewOf(4), full)->results()->holders.size(), kCopies);
+  EXPECT_EQ(CarryOut(entry, ViewOf(4), full).error().kind, ErrorKind::kAbort);
+  EXPECT_EQ(CarryOut(entry, ViewOf(5), full)->results()->holders.size(), kCopies);
 }
 
 TEST(Proposal, AHolderThatRestartsOnTheWayProvesItsShareAgain) {
