@@ -1,11 +1,13 @@
 #pragma once
 
 #include "abi/tests.h"
+#include "execute/judge/judge.h"
 #include "execute/task/command_step.h"
 #include "execute/task/runner.h"
 #include "execute/task/test_list.h"
 #include "execute/task/test_text.h"
 #include "execute/task/transcriber.h"
+#include "execute/task/verdict.h"
 
 namespace tine {
 
@@ -32,6 +34,7 @@ class TestPart {
   abi::Test Describe() const;
   const TestSetup& setup() const;
   std::vector<const FileSet*> FileSets() const;
+  std::span<const Waiver> waivers() const { return list_->WaiversOf(setup()); }
   // These are as abi::Call::kArguments, kEnvironment and kSeededTexts answer.
   std::vector<std::string> Arguments() const { return FillInSeed(WrittenArguments()); }
   std::vector<std::string> Environment() const { return FillInSeed(WrittenEnvironment()); }
@@ -55,20 +58,22 @@ class TestPart {
   // Its reason, if its `timeout` has stopped it at that count of ticks or of calls.
   std::string DescribeTimeout(std::string_view unit, std::uint64_t count) const;
 
-  // For the root, from the reports of its join of all the tests.
-  std::size_t CountUnwaivedFailures(ByteView reports) const;
-
-  // Why a bench that has ended has failed, whatever its `after` may add.
-  Result<std::optional<std::string>> FindErrors(const TaskResult& result, TaskBlobs& blobs);
+  // What a bench that has ended has against it, whatever its `after` may add.
+  Result<Judgement> FindErrors(const TaskResult& result, TaskBlobs& blobs);
   void set_lines_before(LineCounts lines) { lines_before_ = std::move(lines); }  // See TestLogs.
+  void set_files_of_before(TestLogs::EarlierFiles files) { of_before_ = std::move(files); }
+  void set_objections(std::vector<JudgedPart::Objection> objections) { objections_ = std::move(objections); }
+  // Whether its test has a `pass` or an `expect`, even if this part is not to meet that.
+  bool HasOwnEvidence() const;
+  bool Excuses(const std::string& line) const;
+  std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
 
   // For a test that has ended, a bench or a command: makes `result` its verdict, with its text and files in its folder.
-  // With `settled`, it has failed for that reason.
-  Result<> Conclude(TaskResult& result, TaskBlobs& blobs, const std::optional<std::string>& settled = {});
+  // `judged` is of its parts that have been judged already.
+  Result<> Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judged = {});
 
  private:
-  std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
-  Result<std::optional<std::string>> FailureIn(const TaskResult& result);
+  Result<JudgedPart> PartThatEnded(const TaskResult& result);
   std::vector<std::string> WrittenArguments() const;
   std::vector<std::string> WrittenEnvironment() const;
 
@@ -83,6 +88,8 @@ class TestPart {
   std::uint32_t seed_ = 0;
   std::string_view step_;  // Its name, if this is for one.
   LineCounts lines_before_;
+  TestLogs::EarlierFiles of_before_;
+  std::vector<JudgedPart::Objection> objections_;
 };
 
 }  // namespace tine

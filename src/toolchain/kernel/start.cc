@@ -1,6 +1,5 @@
 // From the starter's jump to the command's first instruction.
 
-#include <bit>
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
@@ -15,6 +14,7 @@
 #include "toolchain/kernel/process/main_loop.h"
 #include "toolchain/kernel/process/pauses.h"
 #include "toolchain/kernel/process/scheduler.h"
+#include "toolchain/kernel/process/start_of_clock.h"
 
 namespace tine::kernel {
 
@@ -25,18 +25,6 @@ namespace {
 using abi::command::kKernelAddress;
 
 [[gnu::section(".header"), gnu::used]] constexpr abi::command::KernelHeader kHeader;
-
-constexpr Nanoseconds kEarliestStart = 1'600'000'000 * kSecond;
-constexpr Nanoseconds kTimeSinceBoot = 1000 * kSecond;
-// What `before` left may hold times of its own clock, as Python's cache does, and `after` must not meet those again.
-constexpr Nanoseconds kTimeUntilAfter = 12 * 3600 * kSecond;
-
-void StartClock() {
-  Nanoseconds offset = Mix(Mix(0, launch().seed), 0) % (3600 * kSecond);
-  if ((launch().options & abi::command::kIsAfterBench) != 0) offset += kTimeUntilAfter;
-  test_clock.now = std::max(NewestTimeInImages(), kEarliestStart) + 2 * kSecond + offset;
-  test_clock.boot = test_clock.now - kTimeSinceBoot - offset;
-}
 
 Inherited FirstInheritance() {
   Inherited first{.folder = RootFolder(), .name = "tine"};
@@ -98,7 +86,7 @@ void Boot() {
 
   FillCallTable();
   StartClock();
-  entropy.Seed(std::bit_cast<std::array<std::uint64_t, 4>>(launch().entropy));
+  entropy.Seed({launch().seed, launch().options & abi::command::kIsAfterBench, 1});
   SeedScheduler(launch().seed);
   Process& process = AddProcess(FirstInheritance(), Thread());
   this_thread = process.threads[0];

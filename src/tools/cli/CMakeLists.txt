@@ -1,6 +1,6 @@
 add_executable(tine
   backup.cc
-  baseline.cc
+  baseline.cc job_place.cc
   bin_commands.cc
   cause_text.cc
   cluster_change_commands.cc
@@ -28,6 +28,7 @@ add_executable(tine
   job_commands.cc
   json_log.cc
   labels.cc list_waivers.cc
+  left_behind.cc
   list_choice.cc
   list_command.cc
   list_compiler.cc
@@ -48,6 +49,7 @@ add_executable(tine
   replay_command.cc
   rerun_command.cc
   saved_run_commands.cc
+  script_arguments.cc
   signal_commands.cc
   stepper.cc
   test_follower.cc

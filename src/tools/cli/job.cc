@@ -11,13 +11,16 @@
 #include "cluster/catalog/job_parts.h"
 #include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
+#include "execute/task/plusargs.h"
 #include "net/deadline.h"
 #include "runs/run/log_by_name.h"
 #include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/baseline.h"
 #include "tools/cli/environment_flag.h"
+#include "tools/cli/job_place.h"
 #include "tools/cli/labels.h"
+#include "tools/cli/left_behind.h"
 #include "tools/cli/list_kinds.h"
 #include "tools/cli/list_waivers.h"
 #include "tools/cli/named_paths.h"
@@ -32,9 +35,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // A program that was built for other rules passes: refusing it is up to whoever would run it.
-Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, const JobFlags& flags,
+Result<> CheckProgram(const fs::path& path, const Result<abi::Descriptor>& descriptor, const JobFlags& flags,
                       const std::optional<ListFile>& list) {
-  const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, file).ReadAll()));
   Result<> verdict = descriptor ? Result<>() : std::unexpected(descriptor.error());
   const bool has_variables = !flags.environment.empty() || (list && list->HasVariables());
   if (verdict && list) verdict = CheckRulesHaveLists(descriptor->rules_version);
@@ -69,9 +71,15 @@ std::uint64_t FreshSeed() {
   return std::uniform_int_distribution<std::uint64_t>(0, (1ULL << 53) - 1)(entropy);
 }
 
+// As `tine rerun` adds them. Whoever gives them all again needs none twice.
+std::vector<std::string> WithEarlier(const std::vector<std::string>& earlier, std::vector<std::string> given) {
+  const auto is_given = [&](const std::string& argument) { return std::ranges::count(given, argument) > 0; };
+  return std::ranges::all_of(earlier, is_given) ? std::move(given) : JoinArguments({}, earlier, given);
+}
+
 void TakeDefaults(const KeptTests& kept, const JobFlags& flags, JobSpec& job) {
   if (!flags.seed) job.seed = kept.run_seed;
-  if (job.arguments.empty()) job.arguments = kept.arguments;
+  job.arguments = WithEarlier(kept.arguments, std::move(job.arguments));
   job.environment.insert(kept.environment.begin(), kept.environment.end());
 }
 
@@ -132,10 +140,17 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
   spec.provenance = ProvenanceOf(flags, job.source_paths_);
-  RunSummary summary = RunSummary::Of({}, spec, RunStatus::kQueued, /*acknowledged=*/false, {});
-  baseline.Apply(summary, /*is_alone=*/true);
-  spec.baseline = summary.baseline;
+  spec.is_gate = flags.is_gate;
+  if (flags.name.empty()) spec.place = PlaceOfJob(flags.program, flags.tests.value_or(""));
+  spec.baseline = TRY(baseline.ChooseFor(saved_runs, spec));
   return job;
+}
+
+JobFlags RefusalOf(const JobFlags& flags, const Error& error) {
+  return {.program = EmptyBenchPath(),
+          .arguments = {error.message},
+          .name = (flags.name.empty() ? DefaultNameOf(flags) : flags.name) + " (refused)",
+          .night = flags.night};
 }
 
 Result<> Job::Store(RunService& service, bool attended) {
@@ -169,11 +184,13 @@ Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
 Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
   const bool is_named = !flags.program.empty();
   if (!is_named && !list) return Fail(ErrorKind::kBadInput, "name a PROGRAM, or give --tests a list of commands");
-  if (list) TRY(CheckFitsCommandLine(*list, is_named, !flags.arguments.empty()));
+  if (list) TRY(CheckFitsCommandLine(*list, is_named, !spec_.job.arguments.empty()));
   const fs::path path = is_named ? flags.program : EmptyBenchPath();
   TRY(CheckCouldBeProgram(path));
   spec_.job.program = TRY(AddFile(path));
-  return CheckProgram(path, spec_.job.program, user_files_, flags, list);
+  const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(user_files_, spec_.job.program).ReadAll()));
+  if (descriptor) rules_version_ = descriptor->rules_version;
+  return CheckProgram(path, descriptor, flags, list);
 }
 
 Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs) {
@@ -195,14 +212,18 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   if (choice.seed_multiplier < 1) words.push_back(fmt::format("--seed-multiplier {}", choice.seed_multiplier));
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
+  spec_.job.submitters_files = DigestFilesInReach(file, spec_.job);
+  warnings_ = DescribeWithheldVariables(file, spec_.job.environment);
+
   // --env covers the top's, and a test's own covers both.
   for (ListFile::Section& top : file.tops) {
     for (const auto& [name, value] : spec_.job.environment) top.setup.environment.erase(name);
   }
-  const TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs,
-                                        std::bind_front(&Job::AddFile, this), images_.emplace(flags.destinations)));
+  TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this),
+                                  images_.emplace(flags.destinations)));
   spec_.test_count = list.tests.size();
-  spec_.has_waivers = std::ranges::any_of(list.setups, [](const TestSetup& setup) { return !setup.waivers.empty(); });
+  AddWaivers(file, rules_version_, list);
+  spec_.has_waivers = !file.waivers.empty();
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);
@@ -221,6 +242,7 @@ Result<> Job::Repeat(RunService& saved_runs, const Manifest& other) {
   spec_.job.inputs = std::move(given.inputs);
   spec_.job.tests.reset();
   spec_.job.test_files.clear();
+  spec_.job.submitters_files.clear();
   if (!other.spec.job.tests) return {};
   const TestList list = TRY(ReadTestList(other.spec.job, *TRY(saved_runs.OpenBlobs(other))));
   for (const ListedTest& test : list.tests) repeated_seeds_[test.name] = test.seed;
@@ -242,7 +264,7 @@ Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, cons
                 flags.input_log ? "--input-log" : "--seed");
   }
   const JobSpec earlier = TRY(saved_runs.JobOf(other));
-  if (spec_.job.arguments.empty()) spec_.job.arguments = earlier.arguments;
+  spec_.job.arguments = WithEarlier(earlier.arguments, std::move(spec_.job.arguments));
   spec_.job.environment.insert(earlier.environment.begin(), earlier.environment.end());
   // A folder that is given again may have lost files in the fix.
   const std::vector<std::string> given = TRY(NamesOfInputs(flags.inputs));

@@ -10,9 +10,10 @@ namespace {
 
 Address IndexOf(int image) { return kImageIndexes + image * kImageIndexSpacing; }
 Address PresenceOf(int image) { return IndexOf(image) + abi::kMostImageIndexBytes; }
-const abi::ImageHeader& HeaderOf(int image) { return *reinterpret_cast<const abi::ImageHeader*>(IndexOf(image)); }
 
 }  // namespace
+
+const abi::ImageHeader& HeaderOf(int image) { return *reinterpret_cast<const abi::ImageHeader*>(IndexOf(image)); }
 
 void MapImages() {
   for (int image = 0; image < static_cast<int>(launch().image_count); ++image) {
@@ -30,6 +31,19 @@ Nanoseconds NewestTimeInImages() {
   for (std::uint64_t image = 0; image < launch().image_count; ++image)
     newest = std::max(newest, HeaderOf(image).newest_time_ns);
   return newest;
+}
+
+std::vector<Nanoseconds> TimesInImagesAfter(Nanoseconds time) {
+  std::vector<Nanoseconds> times;
+  for (int image = 0; image < static_cast<int>(launch().image_count); ++image) {
+    if (HeaderOf(image).newest_time_ns <= time) continue;
+    for (std::uint64_t number = 0; number < HeaderOf(image).entry_count; ++number) {
+      if (EntryOf(image, number).time_ns > time) times.push_back(EntryOf(image, number).time_ns);
+    }
+  }
+  std::ranges::sort(times);
+  times.erase(std::ranges::unique(times).begin(), times.end());
+  return times;
 }
 
 const abi::ImageEntry& EntryOf(int image, std::uint64_t number) {

@@ -6,7 +6,9 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/devices.h"
 #include "toolchain/kernel/files/paths.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/machine.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -37,6 +39,7 @@ std::string MemoryInfo() {
 }
 
 std::string Uptime() {
+  NoteReadingOfClock();
   const Nanoseconds time = Now() - test_clock.boot;
   return Text(time / kSecond, ".", InBase(time % kSecond / (kSecond / 100), 10, 2), " 0.00\n");
 }
@@ -44,11 +47,11 @@ std::string Uptime() {
 std::string Statistics() {
   std::string text = "cpu  0 0 0 0 0 0 0 0 0 0\n";
   for (std::uint64_t cpu = 0; cpu < launch().cpus; ++cpu) text += Text("cpu", cpu, " 0 0 0 0 0 0 0 0 0 0\n");
-  return text + Text("intr 0\nctxt 0\nbtime ", test_clock.boot / kSecond, "\n");
+  return text + Text("intr 0\nctxt 0\nbtime ", (test_clock.boot + test_clock.steps) / kSecond, "\n");
 }
 
 std::string Uuid() {
-  tally.has_met_chance = true;
+  NoteChance();
   const std::string digits = Hex(entropy.Next(), 16) + Hex(entropy.Next() >> 2 | std::uint64_t{1} << 63, 16);
   return Text(digits.substr(0, 8), "-", digits.substr(8, 4), "-4", digits.substr(13, 3), "-", digits.substr(16, 4), "-",
               digits.substr(20), "\n");

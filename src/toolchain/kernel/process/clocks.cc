@@ -2,8 +2,10 @@
 
 #include <sys/time.h>
 #include <sys/times.h>
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/stopwatch.h"
 
 namespace tine::kernel {
 namespace {
@@ -25,7 +27,21 @@ Result<const Nanoseconds*> CounterOf(int clock) {
   return &test_clock.now;
 }
 
-CallResult ClockGettime(int clock, User<timespec> time) { return time.Store(ToTimespec(TRY(ReadClock(clock)))); }
+bool IsCalendar(int clock) {
+  return clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_REALTIME_ALARM ||
+         clock == CLOCK_TAI;
+}
+
+Nanoseconds TellCalendar() {
+  NoteReadingOfClock();
+  return ThisProcess().last_read_calendar = Today();
+}
+
+CallResult ClockGettime(int clock, User<timespec> time) {
+  if (IsCalendar(clock)) return time.Store(ToTimespec(TellCalendar()));
+  NoteReadingOfClock();
+  return time.Store(ToTimespec(TRY(ReadClock(clock))));
+}
 
 CallResult ClockGetres(int clock, User<timespec> resolution) {
   TRY(CounterOf(clock));
@@ -34,15 +50,17 @@ CallResult ClockGetres(int clock, User<timespec> resolution) {
 
 CallResult Gettimeofday(User<timeval> time, User<std::uint64_t> zone) {
   TRY(zone.StoreUnlessNull(0));
-  return time.StoreUnlessNull(ToTimeval(Now()));
+  return time.StoreUnlessNull(ToTimeval(TellCalendar()));
 }
 
 CallResult Time(User<std::uint64_t> time) {
-  TRY(time.StoreUnlessNull(Now() / kSecond));
-  return Now() / kSecond;
+  const std::uint64_t seconds = TellCalendar() / kSecond;
+  TRY(time.StoreUnlessNull(seconds));
+  return seconds;
 }
 
 CallResult Times(User<tms> times) {
+  NoteReadingOfClock();
   TRY(times.StoreUnlessNull(
       {.tms_utime = static_cast<clock_t>(ThisProcess().run_time / kTimePerClockTick),
        .tms_cutime = static_cast<clock_t>(ThisProcess().childrens_run_time / kTimePerClockTick)}));
@@ -50,7 +68,8 @@ CallResult Times(User<tms> times) {
 }
 
 CallResult ClockNanosleep(int clock, int flags, User<timespec> time, User<timespec> left) {
-  if (TRY(CounterOf(clock)) != &test_clock.now) return Error(ENOTSUP);
+  if (clock == CLOCK_THREAD_CPUTIME_ID) return Error(ENOTSUP);
+  if (TRY(CounterOf(clock)) != &test_clock.now) FailAsUnsupported("slept on a clock of processor time");
   const bool is_absolute = (flags & TIMER_ABSTIME) != 0;
   const Nanoseconds given = TRY(ToNanoseconds(TRY(time.Load())));
   SetDeadline(is_absolute ? TRY(TimeUntil(clock, given)) : given);
@@ -111,7 +130,10 @@ void OnPosixTimer(Process& process, int id, const sigevent& event, std::uint64_t
 CallResult TimerCreate(int clock, User<sigevent> wanted, User<int> result) {
   Process& process = ThisProcess();
   const Nanoseconds* const counter = TRY(CounterOf(clock));
-  if (counter != &test_clock.now && counter != &process.run_time) return Error(ENOTSUP);
+  const auto is_of = [counter](const Thread* thread) { return counter == &thread->run_time; };
+  if (counter != &test_clock.now && counter != &process.run_time && std::ranges::none_of(process.threads, is_of)) {
+    FailAsUnsupported("made a timer on the processor time of another process");
+  }
   const int id = process.posix_timers.empty() ? 0 : process.posix_timers.rbegin()->first + 1;
   const sigevent event = wanted ? TRY(wanted.Load()) : sigevent{.sigev_value = {id}, .sigev_signo = SIGALRM};
   if (event.sigev_notify != SIGEV_NONE && (event.sigev_signo <= 0 || event.sigev_signo > kLastSignal))
@@ -147,9 +169,9 @@ CallResult TimerDelete(int id) { return ThisProcess().posix_timers.erase(id) != 
 }  // namespace
 
 Result<Nanoseconds> ReadClock(int clock) {
-  const bool is_from_boot = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW ||
-                            clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_BOOTTIME || clock == CLOCK_BOOTTIME_ALARM;
-  return *TRY(CounterOf(clock)) - (is_from_boot ? test_clock.boot : 0);
+  if (IsCalendar(clock)) return Today();
+  const Nanoseconds* const counter = TRY(CounterOf(clock));
+  return *counter - (counter == &test_clock.now ? test_clock.boot : 0);
 }
 
 Result<Nanoseconds> TimeUntil(int clock, Nanoseconds time) {

@@ -8,31 +8,17 @@
 #include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/files/terminal.h"
 #include "toolchain/kernel/process/futex.h"
+#include "toolchain/kernel/process/leftovers.h"
 #include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
 
 constexpr std::size_t kMostThreads = 32768;
 
-// On the test's clock. It ends a process that was left running, and that never waits.
-constexpr Nanoseconds kMostTimeAfterFirstProcess = kSecond;
-
 constinit int next_id = kFirstProcessId;
-
-struct EndOfTest {
-  int wait_status;
-  std::string cause;
-  Timer at_latest{[](std::uint64_t) { EndTestIfFirstProcessHas(); }};
-};
-constinit EndOfTest* end_of_test = nullptr;
-
-// Other processes may still hold its text, as the `tee` of `exec > >(tee log)` does, and the verdict needs that.
-void BeginEndOfTest(int wait_status, std::string_view cause) {
-  end_of_test = new EndOfTest{wait_status, std::string(cause)};
-  end_of_test->at_latest.Set({kMostTimeAfterFirstProcess, 0});
-}
 
 std::size_t CountLiveProcesses() {
   return std::ranges::count_if(AllProcesses(), [](const auto& entry) { return !entry.second->has_ended(); });
@@ -42,6 +28,10 @@ void EndThread(Thread& thread) {
   ReleaseFutexes(thread);
   thread.has_ended = true;
   thread.call = {};
+  for (auto& [id, posix] : thread.process->posix_timers) {
+    static constexpr Nanoseconds kStoppedClock = 0;
+    if (posix.timer->GoesBy(thread.run_time)) posix.timer = std::make_unique<Timer>(nullptr, kStoppedClock);
+  }
   std::erase(thread.process->threads, &thread);
 }
 
@@ -122,7 +112,12 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   Process& process = ThisProcess();
   if (IsDebugged()) StopAtEndOfProcess(wait_status);
   if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
-  NoteEndOfProcess();
+  NoteEndOfSimulator(wait_status);
+  if (Process* const parent = process.parent; parent != nullptr && process.has_asked_time_of_file) {
+    parent->has_asked_time_of_file = true;
+  } else if (parent != nullptr) {
+    parent->last_read_calendar = std::max(parent->last_read_calendar, process.last_read_calendar);
+  }
   if (process.id == kFirstProcessId) BeginEndOfTest(wait_status, cause);
   if (CountLiveProcesses() == 1) EndTestIfFirstProcessHas();
   EndOtherThreads();
@@ -132,7 +127,7 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   if (const auto terminal = process.terminal.lock(); terminal && process.session == process.id) LoseSession(*terminal);
   process.space = nullptr;
   process.next_program = nullptr;
-  process.program = nullptr;
+  process.program = process.interpreter = nullptr;
   process.holds_parent = false;
   process.interval_timers = {};
   process.run_time_limit = nullptr;
@@ -141,13 +136,10 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   ReportToParent(process, wait_status);
 }
 
-void EndTestIfFirstProcessHas() {
-  if (end_of_test != nullptr) EndWithStatus(end_of_test->wait_status, end_of_test->cause);
-}
-
 siginfo_t DescribeChange(const Process& process, int wait_status) {
   siginfo_t info = SignalFrom(process, SIGCHLD, CLD_EXITED);
   info.si_status = WEXITSTATUS(wait_status);
+  info.si_utime = static_cast<clock_t>(process.run_time / (kSecond / 100));
   if (WIFCONTINUED(wait_status)) {
     info.si_code = CLD_CONTINUED;
     info.si_status = SIGCONT;

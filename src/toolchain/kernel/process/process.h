@@ -74,6 +74,7 @@ struct Inherited {
   std::array<SignalAction, kLastSignal + 1> actions{};
 
   InodePointer program;
+  InodePointer interpreter;  // Its ld.so, if it has one.
   std::string name;
   std::shared_ptr<const std::string> arguments, environment, auxiliary_vector;  // As /proc has them.
 };
@@ -92,6 +93,7 @@ struct Process : Inherited {
   bool reaps_orphans = false;
   bool has_run_program = false;  // Since its fork.
   bool holds_parent = false;     // From vfork until it execs or ends.
+  bool is_driver = false;        // A child of it has become another program.
   Nanoseconds start_time = 0;
 
   std::shared_ptr<AddressSpace> space;
@@ -104,6 +106,10 @@ struct Process : Inherited {
 
   Nanoseconds run_time = 0;
   Nanoseconds childrens_run_time = 0;
+  bool has_worked_uncounted = false;
+  // A child such as `date` has read the calendar for its parent, unless it or a child of its own asked a file's time.
+  Nanoseconds last_read_calendar = 0;
+  bool has_asked_time_of_file = false;
   std::array<std::unique_ptr<Timer>, 3> interval_timers;
   std::unique_ptr<Timer> run_time_limit;
   std::map<int, PosixTimer> posix_timers;
@@ -133,8 +139,6 @@ Thread& AddThread(const std::shared_ptr<Process>& process, const Thread& model);
 void EndThisThread(int exit_status);
 void EndThisProcess(int wait_status, std::string_view cause = {});
 void EndOtherThreads();
-// For when every thread waits. The test ends with the status of its first process.
-void EndTestIfFirstProcessHas();
 
 // Tells the parent that it has ended, stopped or gone on, with that wait status.
 void ReportToParent(Process& process, int wait_status);

@@ -1,0 +1,69 @@
+// What the judge is given: one part of a test that has ended, which is its bench, its command or one of its steps.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "data/store/file.h"
+#include "execute/judge/finding.h"
+#include "execute/judge/text_logs.h"
+#include "execute/judge/waivers.h"
+
+namespace tine {
+
+// The files that the part has left, with its text.
+class JudgedFiles {
+ public:
+  virtual ~JudgedFiles() = default;
+
+  // Nothing, if there is no such file.
+  virtual Result<std::optional<std::uint64_t>> Size(const std::string& name) = 0;
+  // The bytes from `offset` to the end of its chunk.
+  virtual Result<Blob> ReadSome(const std::string& name, std::uint64_t offset) = 0;
+  virtual Result<std::vector<std::string>> Names() = 0;
+  virtual Result<FileRef> Seal(const std::string& name) = 0;
+  // It has the files that `expect` names.
+  virtual BlobSource& inputs() = 0;
+
+  // Up to `size` bytes.
+  Result<std::string> ReadPart(const std::string& name, std::uint64_t offset, std::size_t size);
+};
+
+struct JudgedPart {
+  // What its kernel or its runtime has seen against a pass. An error that names the subject has told of it already. If
+  // it is the lack of something, the sentence is its own subject.
+  struct Objection {
+    std::string subject;
+    std::string sentence;
+  };
+
+  std::uint64_t BytesOfBefore(const std::string& log) const {
+    const auto found = bytes_of_before.find(log);
+    return found == bytes_of_before.end() ? 0 : found->second;
+  }
+
+  std::string_view test;  // Its name.
+  Finding::Part part = Finding::Part::kMain;
+  bool is_command = false;  // As a step is too.
+  // Why it did not exit with 0, in the words of its runtime or its kernel.
+  std::optional<std::string> failure;
+  bool timed_out = false;
+  // The bench and its `after` each have findings of their own already, so only `pass`, `logs` and `expect` are left.
+  bool are_lines_judged = false;
+
+  std::optional<std::string> pass, fail, excuse;
+  std::span<const Waiver> waivers;
+  std::map<std::string, FileRef> expect;
+  std::vector<std::string> logs;                         // The files to search, with its text first.
+  std::vector<std::string> unwritten_logs;               // Of those that `logs` names.
+  std::map<std::string, std::uint64_t> lines_before;     // By log: the text of earlier parts, which is to be put first.
+  std::map<std::string, std::uint64_t> bytes_of_before;  // By log: its start that `before` wrote, which is no evidence.
+
+  std::vector<Objection> objections;
+  bool has_own_evidence = false;  // Its test has a `pass` or an `expect`, whichever part is to meet that.
+};
+
+}  // namespace tine
