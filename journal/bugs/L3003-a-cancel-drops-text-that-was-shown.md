@@ -2,9 +2,9 @@
 
 **Status:** partly fixed
 
-**Found by:** a reader of the manual's own caveats, as X1. Later testers found L3545 and L3548.
+**Found by:** a reader of the manual's own caveats, as X1. Later testers found L3545, L3548 and L3549.
 
-**Showed:** `tine logs` had shown 300,000 lines, and the cancelled run had under half of them. A waveform that did not fit in 8 MiB was dropped. On a nearly full lead, shown text was left out altogether.
+**Showed:** `tine logs` had shown 300,000 lines, and the cancelled run had under half of them. A waveform that did not fit in 8 MiB was dropped. On a nearly full lead, shown text was left out altogether, and so was a shown file of a test whose other files could not be kept.
 
 **Cause:** Shown text and parting looks were kept in the lead's memory, and so had a limit.
 
@@ -12,7 +12,7 @@
 
 What is left: of what nobody had read, a cancel of one test keeps only 4 MiB. Its files are in the input log, and [endings.md](../endings.md#a-cancel-of-one-test) says why.
 
-**Test:** `tests/durability/test_every_ending.py`, and the seeds of `src/compute/engine/shown_text_test.cc` against a set of intervals. `test_a_cancelled_test_keeps_a_long_log_that_nobody_had_read` is expected to fail.
+**Test:** `tests/durability/test_shown_log_of_a_test_that_is_not_kept.py`, `tests/durability/test_every_ending.py`, and the seeds of `src/compute/engine/shown_text_test.cc` against a set of intervals. `test_a_cancelled_test_keeps_a_long_log_that_nobody_had_read` is expected to fail.
 
 **Cost:** COST3003
 

@@ -192,8 +192,8 @@ Result<> ShownText::AddTo(Salvage& salvage, const ViewsOfTests& parting, Destina
   for (const auto& [number, view] : parting) stopped.insert(number);
   for (const auto& [number, test] : tests_) stopped.insert(number);
   if (stopped.empty()) return {};
-  std::set<std::uint32_t> ended;
-  for (const Salvage::Child& child : salvage.ended) ended.insert(TaskId::FirstTryOf(child.task.number()));
+  std::map<std::uint32_t, const Salvage::Child*> ended;
+  for (const Salvage::Child& child : salvage.ended) ended[TaskId::FirstTryOf(child.task.number())] = &child;
   auto blobs = std::make_unique<BlobsOver>(std::move(salvage.blobs));
   BlobSink& memory = *blobs;
   salvage.blobs = std::move(blobs);
@@ -203,7 +203,10 @@ Result<> ShownText::AddTo(Salvage& salvage, const ViewsOfTests& parting, Destina
     const ViewOfTest& view = !ended.contains(number) && parting.contains(number) ? parting.at(number) : none;
     const std::string& test = tests_.contains(number) ? tests_.at(number).name : view.test;
     std::map<std::string, FileRef> files = TRY(WriteFilesOf(number, view, salvage, memory, to));
-    if (ended.contains(number)) std::erase_if(files, [](const auto& file) { return !IsText(file.first); });
+    std::erase_if(files, [&](const auto& file) {
+      return ended.contains(number) && !IsText(file.first) &&
+             !ended.at(number)->files.contains(test + "/" + file.first);
+    });
     if (!ended.contains(number) && !test.empty()) files.insert({{kStdoutLog, {}}, {kStderrLog, {}}});
     for (const auto& [name, file] : files) {
       const std::string path = test + "/" + name;
