@@ -60,6 +60,9 @@ class Job {
   const std::vector<std::filesystem::path>& source_paths() const { return source_paths_; }
   const std::vector<std::string>& warnings() const { return warnings_; }
 
+  // One of them that only its owner may read. The run is then shared with no group.
+  const std::optional<std::filesystem::path>& private_file() const { return private_file_; }
+
   // Stores what `service` lacks. There is no run yet, so the process may end at any point of this.
   Result<> Store(RunService& service, bool attended);
   // Call it once, after Store.
@@ -79,6 +82,8 @@ class Job {
   RunSpec spec_;
   std::uint64_t rules_version_ = 0;  // Its program's.
   LocalFiles user_files_;
+  std::vector<FileRef> piped_files_;
+  std::optional<std::filesystem::path> private_file_;
   std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;
   std::vector<std::string> warnings_;
