@@ -14,7 +14,14 @@ What is left: of what nobody had read, a cancel of one test keeps only 4 MiB. It
 
 **Test:** `tests/durability/test_shown_log_of_a_test_that_is_not_kept.py`, `tests/durability/test_every_ending.py`, and the seeds of `src/compute/engine/shown_text_test.cc` against a set of intervals. `test_a_cancelled_test_keeps_a_long_log_that_nobody_had_read` is expected to fail.
 
-**Cost:** COST3003
+**Cost:** Shown text takes room on three disks until its test has ended. One run of each, in seconds by the clock, at a load of about 40 on 32 cores:
+
+| A running test's log | `logs`, before | After | `cancel`, before | After |
+|---|---|---|---|---|
+| 620 bytes, no cluster | 0.33 | 0.23 | 0.27 | 0.23 |
+| 620 bytes, three nodes | 0.11 | 0.18 | 0.07 | 0.33 |
+| 99 MB, no cluster | 16.2 | 17.4 | 0.48 | 1.66 |
+| 99 MB, three nodes | 2.65 | 3.93 | 0.63 | 0.41 |
 
 **Breaks:** P157.
 

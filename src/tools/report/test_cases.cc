@@ -204,7 +204,7 @@ Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
         list.setups[listed.setup].has_several_seeds || test.name.ends_with(fmt::format("-{}", listed.seed));
     test.is_command = list.setups[listed.setup].command.has_value();
     test.timed_out = outcome.verdict == kTimeout;
-    test.is_pending = outcome.verdict == kUnfinished && !IsFinished(record.status);
+    test.is_pending = outcome.verdict == kUnfinished && !IsFinished(record.status) && outcome.reason.empty();
     if (outcome.verdict != kUnfinished) test.cpu_time = outcome.cpu_time;
     if (outcome.verdict == kUnfinished && !test.is_pending) test.error = WhyUnfinished(outcome.reason, record);
     if (outcome.verdict == kFailed || test.timed_out)
