@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Known issue:** Seeds pass as different tests if a bench or a command is given its seed and then ignores it, as Icarus does a misspelt plusarg; and seeds that Tine counts as "only repeated" still exit with 0.
+**Known issue:** Seeds pass as different tests if a bench or a command is given its seed and then ignores it, as one does a variable that it never reads; and seeds that Tine counts as "only repeated" still exit with 0.
 
 **Breaks:** P163
 
@@ -18,6 +18,7 @@ With `command = "vvp sim.vvp | tee run.log"`, every test's plusargs went to `tee
 - What a driver or an interpreter draws no longer counts, and nor does any entropy once a known simulator has run.
 - A bench that asked in vain for a plusarg with `seed` in its name fails, unless its seed is seen to have arrived another way. One that only gave Verilator its seed, and drew nothing, is counted as repeated.
 - A script whose arguments would miss its simulator is refused, with the spelling. A test fails if `vvp` ran and got none of its plusargs.
+- A seed that is only in a plusarg must be one that Icarus's design asks for, which the kernel reads from that design. One that only names a log does not count.
 
 What a program does with a seed that it was given is not followed. That would take tracking each byte through prebuilt code. Comparing the seeds' logs cannot stand in for it, since a sound bench may print only `TEST PASSED`.
 Copies ([W660](W660-copies-count-as-seeds.md)) still pass, since `seeds` is the only way to repeat a program, and a key for that would be a new feature.

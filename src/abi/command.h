@@ -89,6 +89,8 @@ inline constexpr std::uint64_t kIsAfterBench = 1 << 18;
 inline constexpr std::uint64_t kMayObject = 1 << 24;
 // Nothing else would show that Icarus ended at $stop, so the kernel has it say so by its exit status.
 inline constexpr std::uint64_t kSeesStops = 1 << 25;
+// The test is one of several seeds, and only plusargs have its own.
+inline constexpr std::uint64_t kHasSeedInPlusargs = 1 << 26;
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {

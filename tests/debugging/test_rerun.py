@@ -17,7 +17,7 @@ from harness.verilated import verilate_text
 def run_and_forget(tine, folder, tests, *flags, build=None, rom="old", **top):
     """Nothing that the run was made from is left on the host."""
     folder.mkdir()
-    (folder / "rom").write_text(rom + "\n")
+    (folder / ("rom.hex" if build else "rom")).write_text(rom + "\n")
     program = [shutil.copy(build, folder / "bench")] if build else []
     ran = tine.run("--tests", write_list(folder, tests, **top), "--name", "job", *program, *flags)
     shutil.rmtree(folder)
@@ -30,7 +30,7 @@ def shown(text):
 
 
 def run_bench(tine, folder, build=BAD, *flags, rom="old"):
-    tests = {"first": [], "random": {"args": ["+seed={seed}", "+clock"], "seeds": [5, 13], "files": {"rom": "rom"}, "env": {"MODE": "own"}}}
+    tests = {"first": [], "random": {"args": ["+seed={seed}", "+clock"], "seeds": [5, 13], "files": {"rom": "rom.hex"}, "env": {"MODE": "own"}}}
     return run_and_forget(tine, folder, tests, *flags, build=build_of(build), rom=rom, args=["+verbosity=low"])
 
 
@@ -121,7 +121,7 @@ def test_a_run_with_no_list_runs_again_whole_with_its_stdin(tine, compile_progra
 
 def test_an_exported_test_has_its_logged_values_and_nothing_of_the_others(tine, tmp_path):
     secret = random.Random(1).randbytes(64).hex()
-    tests = {"other": {"files": {"rom": "rom"}}, "t": ["+clock", "+seed=13"]}
+    tests = {"other": {"files": {"rom": "rom.hex"}}, "t": ["+clock", "+seed=13"]}
     ran = run_and_forget(tine, tmp_path / "job", tests, build=build_of(BAD), rom=secret)
     tine.check("export", ran.result["run"], "--task", "t", tmp_path / "one.tine")
     assert secret.encode() not in (tmp_path / "one.tine").read_bytes() and len(runs_of(tine)) == 1

@@ -186,7 +186,7 @@ def test_pass_is_not_met_by_what_before_wrote(tine, folder, compile_program):
 
 
 def test_a_drivers_entropy_is_no_seed(tine, folder):
-    compile_for_icarus(folder, "sim", "$display($random);")
+    compile_for_icarus(folder, "sim", 'if ($value$plusargs("s=%d", s)); $display($random(s));')
     (folder / "driver.c").write_text("#include <stdlib.h>\n#include <sys/random.h>\n"
                                      'int main() { char key[16]; getrandom(key, 16, 0); return system("env true"); }')
     subprocess.run(["cc", "-o", "driver", "driver.c"], cwd=folder, check=True)
@@ -198,7 +198,24 @@ def test_a_drivers_entropy_is_no_seed(tine, folder):
         "compiled driver": ({"command": "./driver"}, lost),
         "temporary name": ({"command": "head -c 8 /dev/urandom >name; vvp sim"}, lost),
         "own draw": ({"command": "head -c 8 /dev/urandom | md5sum"}, None),
-        "named": ({"command": "perl -e 'system(\"vvp\", \"sim\", \"+s={seed}\")'"}, None)}, seeds=2)
+        "named": ({"command": "perl -e 'system(\"vvp\", \"sim\", \"+s={seed}\")'"}, None),
+        "name of its log": ({"command": "vvp sim 2>{seed}.err | tee run_{seed}.log"}, lost)}, seeds=2)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_seed_in_a_plusarg_reaches_icarus_just_when_its_stimuli_differ(tine, folder, seed):
+    draw = random.Random(seed)
+    names = ["seed=", "SEED=", "seed", "verilator+seed+", "s="]
+    commands = {}
+    for number in range(8):
+        asked = draw.sample(names[:2] + names[3:], draw.randrange(3))
+        reads = "".join(f'if ($value$plusargs("{name}%d", s));' for name in asked)
+        compile_for_icarus(folder, f"sim{number}", reads + "$display($random(s));")
+        commands[f"t{number}"] = f"vvp sim{number} +cycles=3 " + " ".join(f"+{name}{{seed}}" for name in draw.sample(names, 2))
+    said = reasons(tine, folder, {name: {"command": command} for name, command in commands.items()}, seeds=[11, 12])
+    for name, command in commands.items():
+        texts = {subprocess.check_output(command.replace("{seed}", each), shell=True, cwd=folder) for each in ("11", "12")}
+        assert said[f"{name}-11"] is None if len(texts) == 2 else "never asks for" in said[f"{name}-11"], command
 
 
 def test_a_scripts_plusargs_must_reach_icarus(tine, folder):
@@ -236,4 +253,4 @@ def test_a_bench_that_runs_dry_before_its_finish_does_not_pass(tine, folder):
 @pytest.mark.xfail(strict=True, reason="W3109: nothing sees what a command does with a seed that it was given")
 def test_a_seed_that_icarus_ignores_is_no_seed(tine, folder):
     compile_for_icarus(folder, "sim", 'if ($value$plusargs("seed=%d", s)); $display($random(s));')
-    assert all(reasons(tine, folder, {"misspelt": {"command": "vvp sim +SEED={seed}", "seeds": 2}}).values())
+    assert all(reasons(tine, folder, {"unread": {"command": "vvp sim", "env": {"SEED": "{seed}"}, "seeds": 2}}).values())

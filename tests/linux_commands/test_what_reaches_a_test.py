@@ -131,10 +131,17 @@ def test_a_bench_does_not_pass_without_a_file_that_a_plain_run_finds(tine, folde
     assert booted.code == 1 and "it tried to read data/b.hex" in booted.stderr, booted
 
 
-@pytest.mark.xfail(strict=True, reason="W3110: a job knows only the names near its list, and only an open counts")
-def test_a_bench_does_not_pass_without_a_file_that_it_only_looked_for(tine, folder, compile_program):
+@pytest.mark.parametrize("then, code", [("", 1), ('std::fopen("a.hex", "w");', 0)])
+def test_a_file_that_a_bench_only_looks_for_counts_unless_it_makes_it(tine, folder, compile_program, then, code):
     (folder / "a.hex").write_text("00")
-    program = compile_program('#include <unistd.h>\nint main() { return access("a.hex", R_OK) == 0; }')
+    program = compile_program(f'#include <cstdio>\n#include <filesystem>\nint main() {{ (void)std::filesystem::exists("a.hex"); {then} }}')
+    assert tine.run("--tests", write_list(folder, {"t": {}}), program).code == code
+
+
+@pytest.mark.xfail(strict=True, reason="W3110: a job knows only the names near its list")
+def test_a_bench_does_not_pass_without_a_file_outside_the_lists_folder(tine, folder, compile_program):
+    (folder.parent / "a.hex").write_text("00")
+    program = compile_program('#include <cstdio>\nint main() { return std::fopen("../a.hex", "r") != nullptr; }')
     assert tine.run("--tests", write_list(folder, {"t": {}}), program).code == 1
 
 

@@ -95,6 +95,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
   if (step_ != nullptr && step_->name == "after") spec.options |= abi::command::kIsAfterBench;
   if (test_.rules_version() >= kRulesOfFindings) {
     spec.options |= abi::command::kMayObject;
+    if (step_ == nullptr && HasSeedOnlyInPlusargs(test_)) spec.options |= abi::command::kHasSeedInPlusargs;
     if (!test_.HasOwnEvidence() && !test_.Excuses("vvp ended at $stop")) spec.options |= abi::command::kSeesStops;
   }
   spec.debugger = debugger();

@@ -1,5 +1,7 @@
 #include "execute/task/command_line.h"
 
+#include <re2/re2.h>
+
 #include <ranges>
 
 #include "execute/task/placeholders.h"
@@ -13,6 +15,13 @@ std::string GlobOfJust(std::string_view name) {
   for (const char letter : name)
     glob += std::string_view("*?[\\").contains(letter) ? std::string{'\\', letter} : std::string{letter};
   return glob;
+}
+
+// From rules 16, one that only names the file for a script's text does not count.
+bool NamesSeed(const TestPart& test, std::string word) {
+  static const LazyRE2 kLog = {.pattern_ = R"((?:>|\btee(?: +-a)? ) *[^\s;&|]+)", .options_ = RE2::Latin1};
+  if (test.setup().command->is_script && test.rules_version() >= kRulesOfFindings) RE2::GlobalReplace(&word, *kLog, "");
+  return HasPlaceholder(word, kSeedPlaceholder);
 }
 
 }  // namespace
@@ -41,9 +50,20 @@ std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& 
 }
 
 bool LacksItsSeed(const TestPart& test) {
-  const auto has_seed = [](const std::string& word) { return HasPlaceholder(word, kSeedPlaceholder); };
+  const auto has_seed = [&](const std::string& word) { return NamesSeed(test, word); };
   return test.setup().has_several_seeds && test.SeededTexts().empty() &&
          std::ranges::none_of(test.setup().command->words, has_seed);
+}
+
+bool HasSeedOnlyInPlusargs(const TestPart& test) {
+  static const LazyRE2 kPlusarg = {.pattern_ = R"((^|[\s"'])\+[^\s;&|]+)", .options_ = RE2::Latin1};
+  const auto has_it_elsewhere = [&](std::string word) {
+    RE2::GlobalReplace(&word, *kPlusarg, R"(\1)");
+    return NamesSeed(test, std::move(word));
+  };
+  const auto is_plusarg = [](const std::string& text) { return text.starts_with('+'); };
+  return test.setup().has_several_seeds && std::ranges::all_of(test.SeededTexts(), is_plusarg) &&
+         std::ranges::none_of(test.setup().command->words, has_it_elsewhere);
 }
 
 std::vector<std::string> LogGlobsOf(const TestPart& test, std::string_view prefix) {

@@ -5,7 +5,7 @@ add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc childre
             library_loops.cc library_objects.cc locales.cc locks.cc malloc.cc options.cc own_buffers.cc
             private_memory.cc regexes.cc start.cc stream_indices.cc streams.cc task.cc text.cc thread_keys.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
-            linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc
+            linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc linux/missed_files.cc filesystem_calls.cc host_data.cc
             cookie_streams.cc file_buffers.cc file_moves.cc stream_conflicts.cc linux/attributes.cc linux/folder_calls.cc
             linux/copy_on_write.cc linux/file_ages.cc linux/named_pipes.cc linux/terminals.cc linux/passed_names.cc linux/paths.cc linux/transfer_calls.cc linux/working_folder.cc)
 target_sources(tine_guest PRIVATE linux/mapped_pages.cc linux/protections.cc linux/signals.cc linux/timers.cc linux/waiting_calls.cc)

@@ -10,6 +10,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/copy_on_write.h"
+#include "toolchain/guest/linux/missed_files.h"
 #include "toolchain/guest/linux/passed_names.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
@@ -113,6 +114,7 @@ void BeforeSimulating() {
 
 void BeforePassing() {
   if (ThisTest().role == kTest) PassNamesOn();
+  ReportLookedFor();
   CheckNoErrorWasCounted();
   CheckTimeAdvanced();
   if (ThisTest().role == kBoot) {

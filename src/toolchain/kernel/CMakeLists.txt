@@ -7,7 +7,7 @@ add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                cpu/switch.cc cpu/translator.cc cpu/x87.cc
                debug/requests.cc debug/stops.cc debug/unseen_files.cc debug/watches.cc
                memory/address_space.cc memory/memory_calls.cc memory/opened_code.cc memory/user.cc
-               process/chance.cc process/cocotb_results.cc process/leftovers.cc process/simulators.cc
+               process/chance.cc process/cocotb_results.cc process/icarus_design.cc process/leftovers.cc process/simulators.cc
                process/clocks.cc process/dispatch.cc process/exec.cc process/futex.cc process/identity_calls.cc
                process/life_calls.cc process/loader.cc process/machine.cc process/main_loop.cc process/process.cc
                process/scheduler.cc process/signal_calls.cc process/signal_frames.cc process/signals.cc

@@ -17,6 +17,7 @@
 #include "toolchain/guest/linux/file_ages.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/missed_files.h"
 #include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/named_pipes.h"
 #include "toolchain/guest/linux/paths.h"
@@ -24,7 +25,6 @@
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/terminals.h"
 #include "toolchain/guest/linux/user_folder.h"
-#include "toolchain/guest/tests.h"
 
 namespace tine::guest {
 namespace {
@@ -99,9 +99,7 @@ long OpenAt(int folder, const char* path, int flags, mode_t mode) {
   if (std::ranges::none_of(kHostsFolders, [&](std::string_view top) { return name.starts_with(top); })) {
     WarnOfUnopened(name, static_cast<int>(-result));
     const bool is_to_read = (flags & O_CREAT) == 0 && (flags & O_ACCMODE) != O_WRONLY;
-    if (result == -ENOENT && is_to_read && ThisTest().role != abi::Test::Role::kNone) {
-      Warn(name, abi::Warn::Kind::kUnread);
-    }
+    if (result == -ENOENT && is_to_read) NoteUnread(name);
   }
   return result;
 }
@@ -118,9 +116,14 @@ long Truncate(const char* path, off_t size_bytes) {
   return OpenFile(std::move(file), O_WRONLY).Resize(size_bytes);
 }
 
+long NoteAbsent(int folder, const char* path, const File& file) {
+  if (folder == AT_FDCWD && path != nullptr && file.error == ENOENT) NoteLookedFor(path);
+  return NoteSeenFree(file);
+}
+
 long StatusAt(int folder, const char* path, struct stat* result, int flags) {
   const File file = Find(folder, path, flags);
-  if (!file.exists()) return NoteSeenFree(file);
+  if (!file.exists()) return NoteAbsent(folder, path, file);
   if (path != nullptr && *path != '\0') CheckSizeIsKnown(file);  // For a descriptor, see told_positions.cc.
   return result == nullptr ? -EFAULT : Fill(result, file.Status());
 }
@@ -158,7 +161,7 @@ long FileSystemAt(int folder, const char* path, struct statfs* result, int flags
 long AccessAt(int folder, const char* path, int wanted, int flags) {
   if ((wanted & ~(R_OK | W_OK | X_OK)) != 0) return -EINVAL;
   const File file = Find(folder, path, flags);
-  if (!file.exists()) return NoteSeenFree(file);
+  if (!file.exists()) return NoteAbsent(folder, path, file);
   if ((wanted & W_OK) != 0 && file.is_read_only()) return -EROFS;
   if (UsersEntryAt(file.path).mode != 0) return IsPermitted(file.path, wanted) ? 0 : -EACCES;
   return (wanted & ~(file.Mode() >> 6)) == 0 ? 0 : -EACCES;

@@ -11,6 +11,7 @@
 #include "toolchain/kernel/files/file.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/cocotb_results.h"
+#include "toolchain/kernel/process/icarus_design.h"
 #include "toolchain/kernel/process/process.h"
 #include "toolchain/kernel/process/signals.h"
 
@@ -31,6 +32,8 @@ struct Seen {
   bool has_started = false;
   std::set<std::string> plusargs;  // The test's own, until one of them has reached Icarus.
   bool has_run_icarus = false;
+  std::string unread_seed;  // A plusarg with the test's seed, which a design was given and cannot read.
+  bool may_have_read_seed = false;
   bool has_run_any = false;
   bool has_cocotb_seeded_itself = false;
 };
@@ -60,14 +63,27 @@ std::optional<std::string> ValueIn(const std::string& texts, std::string_view st
   return std::nullopt;
 }
 
+void NoteSeedOfIcarus(const std::vector<std::string>& arguments, const std::string& design, bool loads_module) {
+  Seen& seen = State();
+  const Result<Entry> entry = Resolve(AT_FDCWD, design, LastLink::kFollowed);
+  const bool can_tell = !loads_module && entry && entry->inode && S_ISREG(entry->inode->mode);
+  for (const std::string& argument : arguments) {
+    if (seen.may_have_read_seed || !argument.starts_with('+') || !argument.contains(Text(launch().seed))) continue;
+    seen.may_have_read_seed = !can_tell || MayReadPlusarg(entry->inode->contents, argument);
+    seen.unread_seed = argument;
+  }
+}
+
 // Under -n, Icarus 11 ends at $stop just as at $finish, with no word. -N differs only in its exit status there.
 void NoteIcarus(std::vector<std::string>& arguments) {
   Simulator icarus = {.name = "vvp"};
   std::size_t next = 1;
+  bool loads_module = false;
   while (next < arguments.size() && arguments[next].starts_with('-')) {
     std::string& options = arguments[next++];
     const std::size_t with_value = options.find_first_of("lMm");
     if (with_value == options.size() - 1) ++next;
+    loads_module |= with_value != std::string::npos && options[with_value] == 'm';
     if (const std::size_t quiet = options.find('n');
         quiet < with_value && (launch().options & abi::command::kSeesStops) != 0) {
       options[quiet] = 'N';
@@ -78,6 +94,8 @@ void NoteIcarus(std::vector<std::string>& arguments) {
   Seen& seen = State();
   seen.running[ThisProcess().id] = icarus;
   seen.has_run_icarus = true;
+  if ((launch().options & abi::command::kHasSeedInPlusargs) != 0)
+    NoteSeedOfIcarus(arguments, arguments[next], loads_module);
   if (std::ranges::any_of(arguments, [&](const std::string& word) { return seen.plusargs.contains(word); })) {
     seen.plusargs.clear();
   }
@@ -162,6 +180,10 @@ void ReportSimulators(bool is_cut_short) {
   if (!is_cut_short) {
     for (const auto& [id, simulator] : seen.running) {
       if (simulator.began_cocotb) CheckCocotbsResults(*AllProcesses()[id], *simulator.began_cocotb);
+    }
+    if (!seen.unread_seed.empty() && !seen.may_have_read_seed) {
+      Object(Text("its seed did not reach Icarus, whose design never asks for ", seen.unread_seed,
+                  "; spell that plusarg as the bench does"));
     }
     if (seen.has_run_icarus && !seen.plusargs.empty()) {
       Object(Text("vvp was given none of the test's plusargs, such as ", *seen.plusargs.begin(),
