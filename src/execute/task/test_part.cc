@@ -2,6 +2,9 @@
 
 #include <re2/re2.h>
 
+#include <filesystem>
+
+#include "base/relative_name.h"
 #include "execute/judge/compiled_pattern.h"
 #include "execute/judge/line_search.h"
 #include "execute/task/coverage_report.h"
@@ -138,8 +141,12 @@ bool TestPart::Excuses(const std::string& line) const {
 bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
   if (kind == abi::Warn::Kind::kSeeds && !setup().excuse) return false;
   if (kind == abi::Warn::Kind::kUnread) {
-    std::optional<std::string> words = DescribeForgottenFile(text, context_.job.submitters_files);
-    if (!words || Excuses(*words)) return false;
+    const std::string name = (std::filesystem::path(text) / "").lexically_normal().parent_path();
+    std::optional<std::string> words = DescribeForgottenFile(name, context_.job.submitters_files);
+    // If it was given the file, it has removed that itself.
+    const auto gives = [&](const FileSet* files) { return RivalIn(*files, name) != nullptr; };
+    if (!words || Excuses(*words) || gives(&context_.job.inputs) || std::ranges::any_of(FileSets(), gives))
+      return false;
     if (task_.is_root()) throw TaskFault{.reason = *std::move(words)};  // No test would hear of the boot's.
     text = *std::move(words);
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <filesystem>
 #include <set>
 
 #include "base/hash.h"
@@ -58,10 +57,9 @@ std::optional<std::string> DescribeWithheldVariable(std::string_view name, ByteV
 }
 
 std::optional<std::string> DescribeForgottenFile(std::string_view path, ByteView digests) {
-  const std::filesystem::path name = (std::filesystem::path(path) / "").lexically_normal().parent_path();
-  if (!HasDigestOf(name.native(), digests)) return std::nullopt;
+  if (!HasDigestOf(path, digests)) return std::nullopt;
   return fmt::format("it tried to read {}, which a plain run would have found; give it that in `files`",
-                     name.native().substr(0, 256));
+                     path.substr(0, 256));
 }
 
 }  // namespace tine
