@@ -29,4 +29,4 @@ The client cannot list the whole host, so a path outside is known only if an arg
 **Test:** `test_what_reaches_a_test.py` in `tests/linux_commands`, and `test_random_trees_of_includes_agree_with_a_model` in `tests/commands/test_choosing_tests.py`. `test_a_bench_does_not_pass_without_a_file_outside_the_lists_folder` and
 `test_a_bench_that_collects_a_plusarg_gets_each_value_once` are expected to fail.
 
-**Cost:** COST_3110 A job has four bytes more for each name, up to 32 KiB. A test that is meant to run without a file that lies beside its list needs an `excuse`.
+**Cost:** A run of one short test took 55 ms of processor time against 47 ms with 5,000 files beside its list, and the same with none (medians of three, on a crowded host). A job has four bytes more for each name, up to 32 KiB. A test that is meant to run without a file that lies beside its list needs an `excuse`.

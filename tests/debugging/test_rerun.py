@@ -30,7 +30,8 @@ def shown(text):
 
 
 def run_bench(tine, folder, build=BAD, *flags, rom="old"):
-    tests = {"first": [], "random": {"args": ["+seed={seed}", "+clock"], "seeds": [5, 13], "files": {"rom": "rom.hex"}, "env": {"MODE": "own"}}}
+    tests = {"first": [],
+             "random": {"args": ["+seed={seed}", "+clock"], "seeds": [5, 13], "files": {"rom": "rom.hex"}, "env": {"MODE": "own"}}}
     return run_and_forget(tine, folder, tests, *flags, build=build_of(build), rom=rom, args=["+verbosity=low"])
 
 
