@@ -36,6 +36,8 @@ The cost is processor time as a multiple of native, by `make bench-commands`. It
 | Perl, which dates its log | 4.4 | 0.96 (0) | 1.40 (1015) | 1.00 to 1.07 (0) | 1.15 to 1.28 (431) |
 | PicoRV32's `make test`, one round | 22.9 | 1.01 (1) | not run | not run | 1.03 (125) |
 
+One rule came after this table: a file that was read and is written again has the next 0.1 s counted. That took the 100 short simulations to 4.10 (150), in one round, and left the counts of the Python, gcc and short cocotb flows as they were.
+
 Sample has Count's answers at about a third of its added cost on long flows that log, and at half for a build. It gains nothing on tests of a few seconds, which are mostly counted. Its price is [W3591](bugs/W3591-an-unusual-lap-is-mistimed.md).
 
 ## Wrong guesses
@@ -45,6 +47,7 @@ Sample has Count's answers at about a third of its added cost on long flows that
 - That ticks are enough. A short program has some 17,000, so a soak of 2 s of them ran for 74 s. A program's start now costs 1.5 ms.
 - That `rdtsc` is always a reading. ld.so runs it in every program.
 - That the calendar could step for any file that was read and changed again. `sim >log; grep PASS log` would cost a second a round. A cache also asks for the time by name, which `grep` does not.
+- That such a file never needs a step. A script may ask a source's time only after it has changed it. So it gets one after work that was not counted.
 
 ## Where the clock starts
 

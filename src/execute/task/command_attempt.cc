@@ -100,6 +100,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
   if (step_ == nullptr) spec.named_files = NamedGlobsOf(test_, command());
   if (test_.rules_version() >= kRulesOfFindings) {
     spec.options |= abi::command::kMayObject;
+    if (step_ == nullptr && HasSeedOnlyInPlusargs(test_)) spec.options |= abi::command::kHasSeedInPlusargs;
     if (!test_.HasOwnEvidence() && !test_.Excuses("vvp ended at $stop")) spec.options |= abi::command::kSeesStops;
   }
   spec.debugger = debugger();
