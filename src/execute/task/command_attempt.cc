@@ -68,7 +68,9 @@ Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheck
   CommandSpec spec = TRY(Describe());
   spec.from = from;
   TRY(PlanTimeout(spec));
-  const CommandOutcome outcome = TRY(RunToEnd(std::move(spec), stop));
+  const Result<CommandOutcome> ran = RunToEnd(std::move(spec), stop);
+  if (!ran && window_ != nullptr) window_->LeaveLastWords(std::bind_front(&CommandAttempt::View, this, std::nullopt));
+  const CommandOutcome outcome = TRY(ran);
   if (is_parting_ && outcome.ending == Ending::kTimedOut) return std::unexpected(Part(stop));
   TRY(LogTimeout(outcome));
   TaskResult result = TRY(Conclude(outcome));
@@ -98,6 +100,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
   if (step_ == nullptr) spec.named_files = NamedGlobsOf(test_, command());
   if (test_.rules_version() >= kRulesOfFindings) {
     spec.options |= abi::command::kMayObject;
+    if (step_ == nullptr && HasSeedOnlyInPlusargs(test_)) spec.options |= abi::command::kHasSeedInPlusargs;
     if (!test_.HasOwnEvidence() && !test_.Excuses("vvp ended at $stop")) spec.options |= abi::command::kSeesStops;
   }
   spec.debugger = debugger();
@@ -202,8 +205,11 @@ Result<ViewOfTest> CommandAttempt::View(std::optional<std::uint64_t> is_paused_a
 }
 
 Error CommandAttempt::Part(const std::stop_token& stop) {
-  window_->Answer(std::bind_front(&CommandAttempt::View, this, std::nullopt));
-  Sleep(kLongestWaitToBeStopped, stop);
+  // The parting look, and perhaps another for what that had no room for.
+  const auto give_up = std::chrono::steady_clock::now() + kLongestWaitToBeStopped;
+  do {
+    window_->Answer(std::bind_front(&CommandAttempt::View, this, std::nullopt));
+  } while (std::chrono::steady_clock::now() < give_up && Sleep(20ms, stop));
   return {ErrorKind::kUnavailable, "it was stopped for a cancel that did not come about", ErrorCode::kGaveWay};
 }
 
