@@ -16,7 +16,9 @@
 **Fix:** It has the vsyscall page, `getdents`, `TCGETS2` and its kin, an answer to `FICLONE`, a fault's `REG_ERR`, `/proc/net` and the `SIOCGIF` requests. `RLIMIT_AS` counts only the stack that is in use.
 `SIGCHLD` is offered first to the thread that forked. A small program on the real glibc 2.17, and Python 3.14, ran too. QEMU, glibc 2.43, and whole flows on either library were not run again.
 
-Left, besides netlink: `SIGPROF` goes to the main thread, `TIOCEXCL` and `TCP_INFO` are refused, and the first process's parent does not exist.
+Netlink needs more than its messages: told of loopback alone, glibc's `AI_ADDRCONFIG` would, by our reading, no longer find `localhost`.
+
+Also left: `SIGPROF` goes to the main thread, `TIOCEXCL` and `TCP_INFO` are refused, and the first process's parent does not exist.
 
 **Test:** The cases `other_libraries`, `names`, `long_copies`, `faults`, `limits`, `network` and `signals` in `tests/linux_commands/test_calls.py`. Its case `netlink` is expected to fail.
 

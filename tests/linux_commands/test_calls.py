@@ -28,8 +28,7 @@ def text_of(tine, folder, command):
 
 CASES = [
     "splices", "long_copies", "mappings", "given_file", "faults", "signals", "limits", "process_descriptors", "names",
-    "other_libraries", "network", "private_mapping", "gaps", "settings",
-    pytest.param("small_buffer", marks=pytest.mark.xfail(strict=True, reason="W3118: a buffer's size is only kept")),
+    "other_libraries", "network", "private_mapping", "gaps", "settings", "small_buffer",
     pytest.param("resident_pages", marks=pytest.mark.xfail(strict=True, reason="W3118: mincore calls every page resident")),
     pytest.param("netlink", marks=pytest.mark.xfail(strict=True, reason="W3121: there is no netlink")),
     pytest.param("own_code", marks=pytest.mark.xfail(strict=True, reason="W3620: a trap can be read")),

@@ -336,7 +336,6 @@ void Settings() {
   Touch(static_cast<char*>(__builtin_frame_address(0)) - (2 << 20), true);
 }
 
-// These are still unlike Linux.
 void SmallBuffer() {
   int ends[2];
   const int least = 1;
@@ -345,6 +344,7 @@ void SmallBuffer() {
   SHOW(write(ends[0], std::string(50'000, 'x').data(), 50'000) < 50'000);
 }
 
+// These are still unlike Linux.
 void ResidentPages() {
   unsigned char is_resident = 0;
   SHOW(mincore(mmap(nullptr, kPage, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), kPage, &is_resident));

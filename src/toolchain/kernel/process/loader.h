@@ -28,7 +28,7 @@ struct ProgramToLoad {
 // For the running process, in its own space. If that fails, it has a SIGSEGV.
 void LoadNextProgram();
 
-// Lets the running process's stack reach its RLIMIT_STACK, where nothing is in the way.
+// Lets the running process's stack reach its RLIMIT_STACK, where nothing is in the way, and no further.
 void GrowStack();
 
 }  // namespace tine::kernel

@@ -13,7 +13,6 @@ namespace {
 // What a socket holds before its sender must wait, or loses a datagram. Linux's buffers for TCP grow to some MiB.
 constexpr std::size_t kBufferBytes = 212'992;
 constexpr std::size_t kTcpBufferBytes = 2 * kMiB;
-constexpr std::size_t kMostPackets = 1 << 16;
 constexpr std::size_t kMostUdpBytes = 65'507;
 
 }  // namespace
@@ -82,8 +81,20 @@ bool Socket::AbortsOnClose() const {
   return wanted.l_onoff != 0 && wanted.l_linger == 0;
 }
 
-bool Socket::is_full() const {
-  return input_bytes_ >= (is_tcp() ? kTcpBufferBytes : kBufferBytes) || input_.size() >= kMostPackets;
+std::optional<std::size_t> Socket::BufferBytes(int option) const {
+  const auto found = options.find({SOL_SOCKET, option});
+  if (found == options.end()) return std::nullopt;
+  int bytes = 0;
+  std::memcpy(&bytes, found->second.data(), sizeof bytes);
+  return bytes;
+}
+
+// On Linux a local socket's bytes count against their sender, UDP's against their receiver, and TCP's against both.
+std::size_t Socket::MostInputBytes() const {
+  const Pointer sender = peer_.lock();
+  const std::optional senders = sender ? sender->BufferBytes(SO_SNDBUF) : std::nullopt;
+  if (!is_tcp()) return (is_local() ? senders : BufferBytes(SO_RCVBUF)).value_or(kBufferBytes);
+  return senders.value_or(kTcpBufferBytes / 2) + BufferBytes(SO_RCVBUF).value_or(kTcpBufferBytes / 2);
 }
 
 void Socket::Deliver(std::string bytes, Envelope envelope) {
@@ -137,8 +148,9 @@ CallResult Socket::SendInConnection(Buffers& from, Envelope& envelope) {
   if (type_ == SOCK_STREAM && from.wanted() == 0) return 0;
   const Pointer peer = peer_.lock();
   if (peer && peer->is_full()) return Error(EAGAIN);
+  const std::size_t most_at_once = std::min(kBufferBytes, peer ? peer->MostInputBytes() : kBufferBytes) / 2;
   const std::uint64_t count =
-      TRY(from.Limit(std::min(from.wanted(), type_ == SOCK_STREAM ? kBufferBytes / 2 : kBufferBytes)));
+      TRY(from.Limit(std::min(from.wanted(), type_ == SOCK_STREAM ? most_at_once : kBufferBytes)));
   std::string bytes = from.Take(count);
   // TCP learns that its peer has closed only from the reply.
   peer ? peer->Deliver(std::move(bytes), {.files = std::exchange(envelope.files, {})}) : Reset(EPIPE);

@@ -58,6 +58,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   std::map<std::pair<int, int>, std::string> options;  // As they were set, by level and name.
 
  private:
+  static constexpr std::size_t kMostPackets = 1 << 16;
+
   struct Packet {
     std::string bytes;
     std::size_t taken = 0;
@@ -68,7 +70,10 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool is_tcp() const { return !is_local() && type_ == SOCK_STREAM; }
   bool has_option(int level, int option) const;
   bool has_room_for_caller() const { return !is_local() || callers_.size() <= backlog_; }
-  bool is_full() const;
+  // Its SO_SNDBUF or SO_RCVBUF, if that was set.
+  std::optional<std::size_t> BufferBytes(int option) const;
+  std::size_t MostInputBytes() const;
+  bool is_full() const { return input_bytes_ >= MostInputBytes() || input_.size() >= kMostPackets; }
   bool AbortsOnClose() const;  // It is to linger for no time.
 
   bool Covers(const SocketAddress& address) const;
