@@ -70,7 +70,8 @@ def test_flows_have_one_answer_while_nodes_are_killed_paused_and_restarted(start
     folder = shutil.copytree(FLOWS, tmp_path / "flows")
     tests = {"vvp": {"command": "cd vvp && ./run.sh +wave +cycles=20000 +seed={seed}", "seeds": 12, "timeout": 600},
              "ghdl": {"command": "cd ghdl && ./run.sh"}, "script": {"command": "cd script && ./run.sh"},
-             "varies": {"command": "cd varies && python3 varies.py", "seeds": 3}, "fails": {"command": "exit 3"}}
+             "varies": {"command": "cd varies && python3 varies.py", "seeds": 3, "env": {"SEED": "{seed}"}},
+             "fails": {"command": "exit 3"}}
     job = "--tests", write_list(folder, tests, image=str(tools_image())), "--seed", 1
     alone = tine.run(*job, "--slots", 1)
     assert [name for name, verdict in verdicts(tine, alone.result["run"]).items() if verdict != "passed"] == ["fails"]

@@ -68,7 +68,7 @@ def test_too_much_memory_is_never_the_tests_failure(tine, folder):
 
 def test_commands_that_fit_only_in_turn_all_pass(tine, folder):
     hog = ["python3", "-Sc", "held = b'x' * (150 << 20)\nfor _ in range(10_000_000): pass"]
-    listed = write_list(folder, {"t": {"seeds": 4}}, image=str(tools_image()), command=hog)
+    listed = write_list(folder, {"t": {"seeds": 4}}, image=str(tools_image()), command=hog, args=["{seed}"])
     ran = tine.run("--tests", listed, "--memory", "512M", "--slots", 4)
     assert ran.code == 0, ran
 
