@@ -150,6 +150,9 @@ def test_a_bench_does_not_pass_without_a_file_outside_the_lists_folder(tine, fol
                                         ("a.tcl", "$::env(SUITE)")])
 def test_a_variable_that_a_script_reads_and_only_the_shell_has_is_named(tine, folder, name, text):
     (folder / name).write_text(text + "\n$HOME $UNSET\n")
+    (folder.parent / "tools").mkdir()
+    (folder.parent / "tools/other.sh").write_text("$UNREAD")
+    (folder / "linked").symlink_to("../tools")
     listed = write_list(folder, {"t": {}}, image=str(shell_image()), command="true")
     shell = {"SUITE": "floating", "UNREAD": "1"}
     assert re.findall(r"(\S+) reads the variable (\w+)", tine.run("--tests", listed, env=shell).stderr) == [(name, "SUITE")]

@@ -20,7 +20,7 @@ constexpr std::size_t kMostBytesOfScript = 64 << 10;
 constexpr std::size_t kMostScripts = 256;
 
 // From `folder`, breadth first. A hidden folder, such as .git, is not entered.
-std::vector<fs::path> NearestNames(const fs::path& folder) {
+std::vector<fs::path> NearestNames(const fs::path& folder, bool follows_links) {
   std::vector<fs::path> names;
   for (std::deque<fs::path> waiting(1); !waiting.empty(); waiting.pop_front()) {
     std::error_code error;
@@ -29,7 +29,8 @@ std::vector<fs::path> NearestNames(const fs::path& folder) {
       if (names.size() == kMostNames) return names;
       const fs::path name = entry->path().filename();
       names.push_back(waiting.front() / name);
-      if (std::error_code ignored; entry->is_directory(ignored) && !name.native().starts_with('.')) {
+      if (std::error_code ignored; entry->is_directory(ignored) && !name.native().starts_with('.') &&
+                                   (follows_links || !entry->is_symlink(ignored))) {
         waiting.push_back(names.back());
       }
     }
@@ -90,7 +91,7 @@ Bytes DigestFilesInReach(const ListFile& file, const JobSpec& job) {
   std::set<fs::path> folders;
   for (const fs::path& folder : {file.folder(), fs::path(".")}) {
     if (std::error_code ignored; !folders.insert(fs::canonical(folder, ignored)).second) continue;
-    for (const fs::path& name : NearestNames(folder)) {
+    for (const fs::path& name : NearestNames(folder, /*follows_links=*/true)) {
       if (!IsOfBuild(name)) names.insert(name);
     }
   }
@@ -125,7 +126,7 @@ std::vector<std::string> DescribeWithheldVariables(const ListFile& file, const V
   std::map<std::string, std::string> reads;
   for (const std::string_view word : words) NoteReads(word, file.path, reads);
   std::size_t scripts = 0;
-  for (const fs::path& name : NearestNames(file.folder())) {
+  for (const fs::path& name : NearestNames(file.folder(), /*follows_links=*/false)) {
     const std::string script = ScriptIn(file.folder() / name);
     NoteReads(script, name, reads);
     if (!script.empty() && ++scripts == kMostScripts) break;
