@@ -106,6 +106,7 @@ Result<> Audience::Tick(const Progress& progress, Time now) {
 }
 
 void Audience::Close(Result<RunEntry> outcome) {
+  if (outcome) outcome->diagnoses.clear();  // Not all who watch may see them.
   outcome_ = std::move(outcome);
   // An abort may have kept less than this lead has.
   if (*outcome_ && IsAnswer((*outcome_)->status)) Release(text_.end());

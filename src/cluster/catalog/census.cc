@@ -38,12 +38,13 @@ void DropResults(RunEntry& entry) {
   entry.trail.reset();
 }
 
-bool HasMissedOwner(const RunEntry& entry, const RunEntry& held) {
+bool HasMissedOwnerOrDiagnosis(const RunEntry& entry, const RunEntry& held) {
   if (entry.stage != RunStage::kSettled || held.stage != RunStage::kSettled || !entry.HasResultsOf(held)) return false;
   RunEntry told = entry;
   told.LearnOfOwner(held);
-  return std::tie(told.assigned_in, told.spec.user, told.spec.groups) !=
-         std::tie(entry.assigned_in, entry.spec.user, entry.spec.groups);
+  return LearnDiagnoses(held.diagnoses, told.diagnoses) ||
+         std::tie(told.assigned_in, told.spec.user, told.spec.groups) !=
+             std::tie(entry.assigned_in, entry.spec.user, entry.spec.groups);
 }
 
 // Its next lead runs no task, and ends it as it would any run that was cancelled.
@@ -265,7 +266,7 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   if (held.files_expired && !entry.files_expired && entry.stage == RunStage::kSettled && entry.HasResultsOf(held)) {
     return Restored(held, entry, now);
   }
-  if (HasMissedOwner(entry, held)) return Restored(held, entry, now);
+  if (HasMissedOwnerOrDiagnosis(entry, held)) return Restored(held, entry, now);
   if (held.era() >= now) return std::nullopt;
   if (entry.stage == RunStage::kRemoved) {
     const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;
@@ -322,7 +323,10 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
   const bool is_later = current.stage >= RunStage::kRecorded && current.HasResultsOf(held) &&
                         current.status == held.status && current.version > held.version;
   RunEntry entry = is_later ? current : held;
-  if (current.HasResultsOf(held)) AddHolders(entry, is_later ? held : current);
+  if (current.HasResultsOf(held)) {
+    AddHolders(entry, is_later ? held : current);
+    LearnDiagnoses((is_later ? held : current).diagnoses, entry.diagnoses);
+  }
   if (current.stage != RunStage::kRemoved) {
     entry.LearnOfOwner(is_later ? held : current);
     entry.LearnOfRestore(is_later ? held : current);

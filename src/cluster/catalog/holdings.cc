@@ -206,6 +206,7 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
   entry.LearnOfOwner(held->entry);
   entry.LearnOfRestore(held->entry);
+  if (entry.HasResultsOf(held->entry)) LearnDiagnoses(held->entry.diagnoses, entry.diagnoses);
   if (entry.stage == RunStage::kOpen && entry.era() == held->entry.era()) entry.LearnOfLog(held->entry);
   // A repair may come before this node has put its runs back.
   if (held->entry.era() < entry.era() && HasMissedRemoval(entry, held->entry)) entry.binned = held->entry.binned;

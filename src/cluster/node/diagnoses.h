@@ -4,7 +4,11 @@
 
 namespace tine {
 
-// Adds it to the run's entry, under that user's name.
+// Leaves those that the reader may see of the diagnoses of a run of `owner`'s: the best about each task. The
+// administrator, whose backups must have them all, is left the others too, after those.
+void ShowOnlyReadable(const User& reader, const std::string& owner, std::vector<Diagnosis>& diagnoses);
+
+// Adds it to the run's entry, and to its holders' copies of that, under that user's name.
 Result<Done> KeepDiagnosis(const Catalog& catalog, const User& user, SaveDiagnosis request);
 
 }  // namespace tine

@@ -45,9 +45,12 @@ std::uint32_t PartWith(const FileRef& file, const RunEntry& entry, NodeId node, 
   return suspect;
 }
 
-// The holders of the part come first.
+// The holders of the part come first. One that has been removed will never answer, so it has nothing.
 std::vector<NodeId> SourcesOf(std::uint32_t part, const MendRuns::Run& run, const ClusterView& view) {
-  return view.LiveFirst(NodesOf(run.entry.parts[part].holders), view.LiveFirst(run.sources, run.entry.Holders()));
+  std::vector<NodeId> sources =
+      view.LiveFirst(NodesOf(run.entry.parts[part].holders), view.LiveFirst(run.sources, run.entry.Holders()));
+  std::erase_if(sources, [&](NodeId node) { return view.removed.contains(node); });
+  return sources;
 }
 
 // One call of Mend. The runs go through each step together, since a step waits for the disk once however many files it

@@ -24,7 +24,9 @@ constexpr auto kSlownessGrace = 20s;
 constexpr std::size_t kMostSlowNodesRelieved = 2;
 
 void ReportLoss(RunId run) {
-  spdlog::error("run {}: one of its files is lost on all its holders; run the job again", ToString(run));
+  spdlog::error(
+      "run {}: one of its files is lost on all its holders; import their disks or a backup, or run the job again",
+      ToString(run));
 }
 
 // If the entry has changed meanwhile, its copies may only have moved, and the nodes that were asked have let go.

@@ -141,6 +141,7 @@ Bytes EncodeListing(const Catalog& catalog, const User& user, const std::optiona
   Result<ListRunsFrom::Reply> some = ListSummaries(catalog, user, request.value_or(ListRunsFrom()));
   // This node is stopping. The client should ask another.
   if (!some && some.error().kind == ErrorKind::kCancelled) some.error().kind = ErrorKind::kUnavailable;
+  for (RunSummary& run : some ? some->runs : std::span<RunSummary>()) ShowOnlyReadable(user, run.user, run.diagnoses);
   if (!some || request) return EncodeReply(some);
   if (some->next)
     return EncodeError({ErrorKind::kBadInput, "there are too many runs for one reply; use a later `tine`"});
@@ -218,6 +219,7 @@ void UserService::Answer(const ClientRequest& client) {
                     Result<typename Request::Reply> reply = this->Serve(user, std::move(request));
                     if constexpr (std::is_same_v<typename Request::Reply, RunEntry>) {
                       if (reply) TRY(CheckMayRead(user, *reply));
+                      if (reply) ShowOnlyReadable(user, reply->spec.user, reply->diagnoses);
                     }
                     // This node is stopping, perhaps because this very request removed it. The client should ask
                     // another.
@@ -507,6 +509,12 @@ Result<Done> UserService::Serve(const User& user, StopRun request) {
   const StoredEntry after = TRY(catalog_.table.Update(before, stop, UnlessRevoked(user)));
   catalog_.TellLeadOf(after);
   catalog_.peers.Tell(holders, ReviewRun{request.run.id});
+  // Or its holders would put it back, if etcd were started over before they had looked.
+  if (const Part* results = before.entry.results();
+      results != nullptr && IsTransientReplay(before.entry) && request.remove) {
+    Failures failures;
+    SendTombstone(catalog_.peers, after.entry, results->holders, failures);
+  }
   return Done();
 }
 

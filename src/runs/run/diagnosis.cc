@@ -1,6 +1,7 @@
 #include "runs/run/diagnosis.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/codec.h"
 
@@ -15,6 +16,10 @@ void Shorten(std::string& text, std::size_t most_bytes) {
   if (text.size() <= most_bytes) return;
   while (most_bytes > 0 && (text[most_bytes] & 0xc0) == 0x80) --most_bytes;  // Within a letter of UTF-8.
   text.replace(most_bytes, std::string::npos, "...");
+}
+
+bool AreRivals(const Diagnosis& one, const Diagnosis& other) {
+  return one.task == other.task && one.user == other.user;
 }
 
 void KeepFirst(auto& items, std::size_t count) { items.resize(std::min(items.size(), count)); }
@@ -46,12 +51,25 @@ Result<> AddDiagnosis(Diagnosis diagnosis, std::vector<Diagnosis>& diagnoses) {
   const std::size_t bytes = Encode(diagnosis).size();
   if (bytes > kMostBytesOfOne) return Fail(ErrorKind::kBadInput, "a diagnosis may have {} KiB", kMostBytesOfOne >> 10);
   std::vector<Diagnosis> all = diagnoses;
-  std::erase_if(all, [&](const Diagnosis& earlier) { return earlier.task == diagnosis.task; });
+  const auto earlier = std::ranges::find_if(all, std::bind_front(AreRivals, std::cref(diagnosis)));
+  if (earlier != all.end() && earlier->is_known() && !diagnosis.is_known()) return {};
+  if (earlier != all.end()) all.erase(earlier);
   all.push_back(std::move(diagnosis));
   if (Encode(all).size() > kMostBytesOfAll)
     return Fail(ErrorKind::kBadInput, "the run keeps only {} KiB of diagnoses", kMostBytesOfAll >> 10);
   diagnoses = std::move(all);
   return {};
+}
+
+bool LearnDiagnoses(std::span<const Diagnosis> others, std::vector<Diagnosis>& diagnoses) {
+  bool has_learnt = false;
+  for (const Diagnosis& other : others) {
+    const auto is_as_good = [&](const Diagnosis& own) {
+      return AreRivals(own, other) && (own.is_known() || !other.is_known());
+    };
+    if (std::ranges::none_of(diagnoses, is_as_good) && AddDiagnosis(other, diagnoses)) has_learnt = true;
+  }
+  return has_learnt;
 }
 
 }  // namespace tine

@@ -1,9 +1,10 @@
-// What `tine why` found out about one failure. It is kept with the failed run, for all who may read that. It is in no
-// hash and no export, and may be lost, since it can be found again. See docs/formats/run.md.
+// What `tine why` found out about one failure. It is kept with the failed run, and is in no hash. See
+// docs/formats/run.md.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,13 @@ struct Diagnosis {
     std::string lines;  // That assign to it, in the bad program.
     TINE_FIELDS(name, good_value, bad_value, lines)
   };
+  // Of a run, as in its RunSpec.
+  struct Readers {
+    std::string user;
+    std::optional<std::vector<std::string>> groups;
+    TINE_FIELDS(user, groups)
+    auto operator<=>(const Readers&) const = default;
+  };
 
   TaskId task;
   std::string name;   // The test's.
@@ -46,14 +54,22 @@ struct Diagnosis {
   std::uint64_t change_count = 0;
   std::vector<std::string> notes;
   std::string user;  // Who saved it. The keeper of the run sets this.
+  // Of each run that it tells of. On a cluster it is shown only to those who are among all of them, and to `user`. If
+  // there are none, they are not known.
+  std::vector<Readers> readers;
   TINE_FIELDS(task, name, error, kind, summary, last_good, suspects, labels, time, signals, signal_count, changes,
               change_count, notes, user)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(readers)
+
+  bool is_known() const { return kind != Kind::kUnknown; }
 };
 
 // With as much as a run can keep of it.
 Diagnosis Shortened(Diagnosis diagnosis);
-// In place of any about the same task. kBadInput if it is longer than Shortened leaves one, or the run has no room.
+// In place of that user's about the same task, unless only that one has a cause. kBadInput if it is longer than
+// Shortened leaves one, or the run has no room.
 Result<> AddDiagnosis(Diagnosis diagnosis, std::vector<Diagnosis>& diagnoses);
+// Adds those of `others` whose user has none as good there about their task, while there is room. True if that is any.
+bool LearnDiagnoses(std::span<const Diagnosis> others, std::vector<Diagnosis>& diagnoses);
 
 }  // namespace tine

@@ -45,8 +45,10 @@ class Backup {
                    .value_or(Index())) {}
 
   // Reads all that it has of the run. From any thread.
-  Result<Exported> Check(RunId run) {
+  Result<Exported> Check(RunId run, std::span<const Diagnosis> diagnoses = {}) {
     const ExportFile checked = TRY(ExportFile::CheckHashes(ExportPath(folder_, run)));
+    if (std::vector<Diagnosis> kept = checked.manifest().diagnoses; LearnDiagnoses(diagnoses, kept))
+      return Fail(ErrorKind::kNotFound, "it lacks a diagnosis");
     Exported exported = Note(run, checked.manifest(), checked.kind());
     for (const FileRef& file : exported.apart) {
       if (const MutexLock lock(TurnFor(file)); HasApart(file)) continue;
@@ -55,9 +57,9 @@ class Backup {
     return exported;
   }
 
-  // Whole, and with its present owners. From any thread.
+  // Whole, and with its present owners and diagnoses. From any thread.
   bool Has(const RunSummary& run) {
-    const Result<Exported> exported = Check(run.id);
+    const Result<Exported> exported = Check(run.id, run.diagnoses);
     return exported && exported->owner == Ownership{run.user, run.groups} && exported->submit_time == run.submit_time;
   }
 

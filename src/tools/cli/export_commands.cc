@@ -17,6 +17,7 @@
 #include "tools/client/standalone_service.h"
 #include "tools/replay/export_file.h"
 #include "tools/replay/remaker.h"
+#include "tools/report/outcome_text.h"
 #include "tools/why/test_extract.h"
 
 namespace tine {
@@ -98,6 +99,18 @@ Result<ExitCode> Export(Flags flags) {
 
 enum class Added : std::uint8_t { kWhole, kWithoutExpiredFiles, kIdIsTaken, kRefused };
 
+// Any diagnoses that the run has here stay.
+Result<> ImportWithDiagnoses(RunService& service, Manifest manifest, BlobSource& source, RunId original,
+                             std::vector<Diagnosis> present) {
+  const std::vector<Diagnosis> exported = std::exchange(manifest.diagnoses, std::move(present));
+  TRY(service.Import(manifest, source, original));
+  for (const Diagnosis& diagnosis : exported) {
+    if (std::ranges::count(manifest.diagnoses, diagnosis.task, &Diagnosis::task) == 0)
+      TRY(service.Keep(manifest.id, diagnosis));
+  }
+  return {};
+}
+
 // Under the manifest's id.
 Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource& source, RunId original) {
   Result<Manifest> present = service.Describe(manifest.id);
@@ -110,7 +123,8 @@ Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource
   }
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
   if (present && essence(*present) != essence(manifest)) return Added::kIdIsTaken;
-  const Result<> added = service.Import(manifest, source, original);
+  const Result<> added =
+      ImportWithDiagnoses(service, manifest, source, original, present ? present->diagnoses : std::vector<Diagnosis>());
   if (!added && added.error().kind == ErrorKind::kNotFound) return Added::kRefused;  // For a run in the bin, say.
   TRY(added);
   return present && present->files_expired ? Added::kWithoutExpiredFiles : Added::kWhole;
@@ -153,7 +167,7 @@ Result<RunId> AddRun(RunService& service, ExportFile& file, FirstId first = Firs
   constexpr unsigned kMostDraws = 5;
   for (unsigned draws = 1;; ++draws) {
     manifest.id = service.NewId();
-    const Result<> imported = service.Import(manifest, file, original);
+    const Result<> imported = ImportWithDiagnoses(service, manifest, file, original, {});
     if (imported) return manifest.id;
     if (imported.error().kind != ErrorKind::kNotFound || draws == kMostDraws) return std::unexpected(imported.error());
   }
@@ -166,11 +180,15 @@ std::set<std::filesystem::path> ExportsAt(const std::filesystem::path& path) {
   return files.empty() ? std::set{path} : files;
 }
 
-Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart, const Flags& flags) {
+// Sets `is_held_up` if the cluster knows the run, and cannot tell whether it can read it.
+Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart, const Flags& flags, bool& is_held_up) {
   ExportFile file = TRY(ExportFile::Open(path, apart));
-  Result<RunId> run = AddRun(*TRY(OpenService(flags.cluster)), file);
-  if (run || run.error().kind != ErrorKind::kBadInput) return run;
-  return Fail(ErrorKind::kBadInput, "cannot import {}: {}", path.native(), run.error().message);
+  const Result<RunId> run = AddRun(*TRY(OpenService(flags.cluster)), file);
+  if (run) return run;
+  is_held_up =
+      run.error().kind == ErrorKind::kUnavailable && TRY(OpenService(flags.cluster))->Summarise(file.manifest().id);
+  if (!is_held_up && run.error().kind != ErrorKind::kBadInput) return run;
+  return Fail(run.error().kind, "cannot import {}: {}", path.native(), run.error().message);
 }
 
 // By way of an export, which checks every byte and makes expired files again.
@@ -186,10 +204,18 @@ Result<RunId> ImportFromDisks(const RemovedNodes& nodes, const RemovedNodes::Wan
 }
 
 // A run of which some part is missing must not keep back the others.
-Result<ExitCode> ImportDataFolders(const RemovedNodes& nodes, const Flags& flags) {
-  const std::vector<Fd> locks = TRY(nodes.Lock());
-  const std::vector<RemovedNodes::Wanted> runs = TRY(nodes.ListWanted(*TRY(OpenService(flags.cluster))));
+Result<ExitCode> ImportDataFolders(const RemovedNodes& disks, const Flags& flags) {
+  const std::vector<Fd> locks = TRY(disks.Lock());
+  std::error_code no_folder;  // ScratchFolder will then say so.
+  const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::temp_directory_path(no_folder)));
+  const RemovedNodes nodes = TRY(disks.WithIndexesIn(scratch.path()));
+  const auto [runs, removed_count] = TRY(nodes.ListWanted(*TRY(OpenService(flags.cluster))));
   Console console;
+  if (removed_count > 0) {
+    console.Say(
+        fmt::format("tine: left out as removed: {}; to mend one that is in the bin, restore it and import again",
+                    Counted(removed_count, "run")));
+  }
   if (runs.empty()) console.Say(fmt::format("tine: {} has no finished run that is missing", flags.file.native()));
   std::size_t failed = 0;
   for (const RemovedNodes::Wanted& wanted : runs) {
@@ -207,7 +233,8 @@ Result<ExitCode> ImportDataFolders(const RemovedNodes& nodes, const Flags& flags
               failed, runs.size());
 }
 
-// One damaged file must not keep back the rest of a backup. Any other error would only come again.
+// One damaged file, or one run whose holders are away, must not keep back the rest of a backup. Any other error would
+// only come again.
 Result<ExitCode> Import(const Flags& flags) {
   const RemovedNodes nodes = RemovedNodes::At(flags.file, flags.cluster);
   if (!nodes.data_folders.empty() && ListExports(flags.file).value_or(ExportsByRun()).empty())
@@ -225,7 +252,8 @@ Result<ExitCode> Import(const Flags& flags) {
   ForEachInParallel(threads, threads, [&](std::size_t /*thread*/) {
     CheckedFiles apart;
     while (const std::optional<std::filesystem::path> path = take_path()) {
-      const Result<RunId> run = ImportFile(*path, apart, flags);
+      bool is_held_up = false;
+      const Result<RunId> run = ImportFile(*path, apart, flags, is_held_up);
       const MutexLock lock(mutex);
       if (run) {
         console.Print(abi::Stream::kStdout, ToString(*run) + "\n");
@@ -233,7 +261,7 @@ Result<ExitCode> Import(const Flags& flags) {
       }
       if (!last_error) console.Say("tine: " + last_error.error().message);
       last_error = std::unexpected(run.error());
-      if (run.error().kind != ErrorKind::kBadInput) paths.clear();
+      if (run.error().kind != ErrorKind::kBadInput && !is_held_up) paths.clear();
     }
   });
   TRY(last_error);

@@ -7,6 +7,7 @@
 #include "cluster/catalog/transfer.h"
 #include "cluster/config/data_folder.h"
 #include "runs/run/outputs.h"
+#include "runs/vault/index.h"
 #include "tools/client/cluster_link.h"
 #include "tools/client/stopped_nodes.h"
 
@@ -19,6 +20,15 @@ namespace fs = std::filesystem;
 bool IsDataFolder(const fs::path& path) {
   std::error_code unknown;
   return fs::is_directory(path / kVaultFolder, unknown) && !fs::exists(path / "host-claim", unknown);
+}
+
+// By the first blob of each part. Repair may be yet to find that one is lost.
+bool CanRead(ClusterLink& link, const RunEntry& entry) {
+  return !entry.has_lost_part && std::ranges::all_of(entry.parts, [&](const Part& part) {
+    std::vector<NodeId> holders = NodesOf(part.holders);
+    std::erase_if(holders, [&](NodeId node) { return !link.config().cluster.CheckHas(node); });
+    return part.file.size == 0 || RemoteBlobs(link, std::move(holders), entry.id).Get({part.file.root});
+  });
 }
 
 // One run's files: from the disks, or else from those of its holders that are still in the cluster.
@@ -67,6 +77,7 @@ class DiskService : public RunService {
                       .record = std::move(saved.record),
                       .input_log = entry.spec.given_log.value_or(saved.input_log),
                       .files_expired = entry.files_expired};
+    manifest.diagnoses = entry.diagnoses;
     manifest.spec.job = TRY(LoadJob(entry, *disks));
     return manifest;
   }
@@ -128,7 +139,29 @@ Result<std::vector<Fd>> RemovedNodes::Lock() const {
   return locks;
 }
 
-Result<std::vector<RemovedNodes::Wanted>> RemovedNodes::ListWanted(const RunService& target) const {
+Result<RemovedNodes> RemovedNodes::WithIndexesIn(const fs::path& scratch) const try {
+  RemovedNodes copies{{}, cluster_folder};
+  for (const fs::path& folder : data_folders) {
+    const fs::path vault =
+        copies.data_folders.emplace_back(scratch / std::to_string(copies.data_folders.size())) / kVaultFolder;
+    fs::create_directories(vault);
+    for (const fs::directory_entry& file : fs::directory_iterator(fs::absolute(folder / kVaultFolder))) {
+      const fs::path copy = vault / file.path().filename();
+      if (file.is_directory()) {
+        fs::create_directory_symlink(file, copy);
+      } else if (copy.filename().native().starts_with(VaultIndex::kFileName)) {
+        fs::copy_file(file, copy);
+        fs::permissions(copy, fs::perms::owner_write, fs::perm_options::add);
+      }
+    }
+  }
+  return copies;
+} catch (const fs::filesystem_error& error) {
+  return Fail(ErrorKind::kUnavailable, "cannot copy {} into {} ($TMPDIR): {}", error.path1().native(), scratch.native(),
+              error.code().message());
+}
+
+Result<RemovedNodes::Survey> RemovedNodes::ListWanted(const RunService& target) const {
   std::set<RunId> runs;
   for (const fs::path& folder : data_folders) {
     for (const RunSummary& run : TRY(TRY(Vault::Open(folder / kVaultFolder))->ListManifests())) runs.insert(run.id);
@@ -141,22 +174,27 @@ Result<std::vector<RemovedNodes::Wanted>> RemovedNodes::ListWanted(const RunServ
   const auto was_removed = [](const Result<RunEntry>& found) {
     return !found && found.error().kind == ErrorKind::kNotFound;
   };
-  std::vector<Wanted> wanted;
+  Survey survey;
+  const auto want_copy = [&](RunId run) {
+    was_removed(find(target.IdAfter(run))) ? void(++survey.removed_count) : survey.wanted.push_back({run});
+  };
   for (const RunId run : runs) {
     const std::optional<RunEntry> held = TRY(StoppedNodes(data_folders).FindEntry(run));
-    if (!held || held->results() == nullptr || held->removed() || held->spec.excerpt) continue;
+    if (!held || held->results() == nullptr || held->spec.excerpt) continue;
     const Result<RunEntry> found = find(run);
-    if (was_removed(found)) continue;
-    if (!found && found.error().kind == ErrorKind::kAbort) {
-      if (!was_removed(find(target.IdAfter(run)))) wanted.push_back({run});
-      continue;
+    const bool is_unknown = !found && found.error().kind == ErrorKind::kAbort;
+    // The disk's word on the bin may be old, so it counts only if the cluster has none.
+    if (was_removed(found) || (is_unknown && held->removed())) {
+      ++survey.removed_count;
+    } else if (is_unknown) {
+      want_copy(run);
+    } else if (const RunEntry known = TRY(found); known.stage == RunStage::kSettled) {
+      const bool is_same = known.HasResultsOf(*held);
+      if ((is_same || IsAnswer(known.status)) && CanRead(*link, known)) continue;
+      is_same ? survey.wanted.push_back({run, /*mends=*/true}) : want_copy(run);
     }
-    const RunEntry known = TRY(found);
-    const bool is_same = known.HasResultsOf(*held);
-    if (known.stage != RunStage::kSettled || (!known.has_lost_part && (is_same || IsAnswer(known.status)))) continue;
-    if (is_same || !was_removed(find(target.IdAfter(run)))) wanted.push_back({run, is_same});
   }
-  return wanted;
+  return survey;
 }
 
 std::unique_ptr<RunService> RemovedNodes::OpenService(OpenRemaker open_remaker) const {

@@ -20,13 +20,20 @@ struct RemovedNodes {
   // No node starts on them while these are open. kBadInput if one is running.
   Result<std::vector<Fd>> Lock() const;
 
+  // The same disks, by way of copies of their indexes. To open an index changes it, and a disk may be read-only.
+  Result<RemovedNodes> WithIndexesIn(const std::filesystem::path& scratch) const;
+
   struct Wanted {
     RunId run{};
     bool mends = false;  // The cluster has this very result, but has lost a part of it.
   };
-  // The runs of which they have results, but for those that the cluster has whole or has removed, under their
+  struct Survey {
+    std::vector<Wanted> wanted;
+    std::size_t removed_count = 0;
+  };
+  // The runs of which they have results, but for those that the cluster can read now or has removed, under their
   // own ids or those that an earlier import into `target` gave them.
-  Result<std::vector<Wanted>> ListWanted(const RunService& target) const;
+  Result<Survey> ListWanted(const RunService& target) const;
   // It only reads.
   std::unique_ptr<RunService> OpenService(OpenRemaker open_remaker) const;
 };

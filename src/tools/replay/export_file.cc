@@ -209,7 +209,6 @@ Result<> WriteExport(SavedRun& saved, ExportKind kind, ExportedTrail trail, std:
   Manifest manifest = saved.manifest();
   manifest.acknowledged = false;
   manifest.replicas.clear();
-  manifest.diagnoses.clear();
   DropLostCheckpoints(manifest, saved);
   std::error_code no_folder;
   ScratchBlobs scratch(std::filesystem::temp_directory_path(no_folder), Pack::kFullBytes);
@@ -276,7 +275,6 @@ Result<> ExportFile::Scan(Fd fd) {
   TRY(ReadManifest());
   manifest_.acknowledged = false;
   manifest_.replicas.clear();
-  manifest_.diagnoses.clear();
   for (const FileRef& file : FilesWithin(manifest_, kind_)) {
     const std::uint64_t offset = TRY(Skip(file.size));
     const std::vector<Hash> hashes = TRY(HashChunks(fd_, offset, file.size));

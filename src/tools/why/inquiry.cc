@@ -72,6 +72,7 @@ class Inquiry {
         explanation_{failure, {failure.task, failure.label(), FirstErrorOf(failure)}} {}
 
   Result<Explanation> Make() && {
+    NoteReaders(history_.size() - 1);
     TRY(FindCause());
     explanation_.trials.assign(trials_.all().begin(), trials_.all().end());
     return std::move(explanation_);
@@ -79,7 +80,16 @@ class Inquiry {
 
  private:
   const TestCase& failure() const { return explanation_.test; }
-  std::string Name(std::size_t place) const { return NameRun(history_[place]); }
+  // For each run that the diagnosis tells anything of.
+  void NoteReaders(std::size_t place) {
+    std::vector<Diagnosis::Readers>& all = explanation_.diagnosis.readers;
+    Diagnosis::Readers readers{history_[place].user, history_[place].groups};
+    if (std::ranges::count(all, readers) == 0) all.push_back(std::move(readers));
+  }
+  std::string Name(std::size_t place) {
+    NoteReaders(place);
+    return NameRun(history_[place]);
+  }
   Series SeriesOf(std::optional<RunId> Variant::* part, const Variant& base) const {
     return {base, part, Bisection(history_.size())};
   }
@@ -139,7 +149,8 @@ class Inquiry {
 
   Result<> FindCause() {
     if (history_.size() == 1)
-      return Conclude(Kind::kUnknown, "No earlier run of this job is saved, so there is nothing to compare it with.");
+      return Conclude(Kind::kUnknown,
+                      "No earlier run of this job is saved that you may read, so there is nothing to compare it with.");
     const std::optional<GoodRun> good = FindGoodRun();
     LimitTrials(good);
     Series programs = SeriesOf(&Variant::program_of, own_);
@@ -220,7 +231,10 @@ class Inquiry {
     const std::size_t good = *series.search.last_good(), bad = series.search.first_bad();
     Diagnosis& diagnosis = explanation_.diagnosis;
     diagnosis.last_good = history_[good].id;
-    for (std::size_t place = good + 1; place <= bad; ++place) diagnosis.suspects.push_back(history_[place].id);
+    for (std::size_t place = good + 1; place <= bad; ++place) {
+      diagnosis.suspects.push_back(history_[place].id);
+      NoteReaders(place);
+    }
     if (bad == good + 1) diagnosis.labels = history_[bad].labels;
     explanation_.passing = series.At(history_[good]);
     const Trial& passing = *TRY(trials_.Run(*explanation_.passing));
