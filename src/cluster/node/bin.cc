@@ -147,6 +147,7 @@ Result<std::vector<RunId>> Bin::Purge(std::span<const SeenRun> seen) {
       if (const Part* results = stored.entry.results()) holders[stored.entry.id] = results->holders;
       if (stored.entry.binned) binned.push_back(std::move(stored));
     }
+    TRY(PurgeExcerptsOf(binned));
     const std::set<RunId> purged = TRY(Rewrite(binned, MakeTombstone));
     for (const RunId run : purged) spdlog::info("run {}: purged by the administrator", ToString(run));
     // Otherwise one was being repaired or settled just then.
@@ -154,6 +155,24 @@ Result<std::vector<RunId>> Bin::Purge(std::span<const SeenRun> seen) {
     TRY(SpreadTombstones(gone, std::move(holders)));
     return gone;
   }
+}
+
+Result<> Bin::PurgeExcerptsOf(std::span<const StoredEntry> runs) {
+  std::map<RunId, RunId> wholes;
+  std::vector<RunId> named;
+  for (const StoredEntry& stored : runs) {
+    if (const std::optional<RunId>& excerpt = stored.entry.excerpt)
+      wholes[named.emplace_back(*excerpt)] = stored.entry.id;
+  }
+  while (!named.empty()) {
+    std::vector<StoredEntry> excerpts = TRY(table_.Read(named));
+    std::erase_if(excerpts, [&](const StoredEntry& one) {
+      return !one.entry.spec.excerpt || one.entry.spec.excerpt->of != wholes.at(one.entry.id);
+    });
+    // Otherwise one was being repaired or settled just then.
+    if (excerpts.empty() || TRY(Rewrite(excerpts, MakeTombstone)).size() == excerpts.size()) break;
+  }
+  return {};
 }
 
 Result<> Bin::SpreadTombstones(const std::vector<RunId>& runs, std::map<RunId, std::vector<Member>> holders) {
@@ -208,6 +227,9 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, Indexer& indexer, CensusTa
     spdlog::info("{} runs are due to go by this node, but not by the clock or the configuration of another", spared);
   }
   const auto due_for = [&](const RunEntry& entry) { return WhatIsDue(entry, agreed, earliest); };
+  std::vector<StoredEntry> going = runs;
+  std::erase_if(going, [&](const StoredEntry& stored) { return due_for(stored.entry) == Due::kExpiryOfFiles; });
+  TRY(PurgeExcerptsOf(going));
   const std::set<RunId> changed = TRY(Rewrite(runs, [&](RunEntry& entry) { CarryOut(due_for(entry), entry, latest); }));
   std::vector<RunId> purged;
   std::map<RunId, std::vector<Member>> holders;

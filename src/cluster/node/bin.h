@@ -57,6 +57,8 @@ class Bin {
 
   std::vector<NodeId> Witnesses() const;
   Clocks ReadClocks();
+  // An excerpt has its run's program and inputs, and only that run's entry names it.
+  Result<> PurgeExcerptsOf(std::span<const StoredEntry> runs);
   // Has three nodes save the tombstone of each of these runs, or as many as can: the given ones, or others in their
   // place.
   Result<> SpreadTombstones(const std::vector<RunId>& runs, std::map<RunId, std::vector<Member>> holders);

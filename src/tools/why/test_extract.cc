@@ -2,6 +2,7 @@
 
 #include "base/quoted.h"
 #include "tools/client/local_world.h"
+#include "tools/why/blanked_images.h"
 
 namespace tine {
 namespace {
@@ -25,7 +26,9 @@ Result<RunId> MakeRunOfOneTest(RunService& keeper, RunId run, const std::string&
     return Fail(ErrorKind::kBadInput, "the test {} has no verdict; leave out --task, or use `tine rerun`",
                 Quoted(recorded.name));
   }
-  RerunJob rerun = RerunJob::Of(saved, recorded);
+  SavedJob blanked =
+      TRY(BlankOtherTestsFiles(*saved, recorded.task.number(), *TRY(keeper.OpenBlobs(saved->manifest)), home));
+  RerunJob rerun = RerunJob::Of(std::make_shared<const SavedJob>(std::move(blanked)), recorded);
   TRY(rerun.TakeInputLog(keeper));
   const RunSpec& whole = saved->manifest.spec;
   const RunId made = TRY(rerun.Submit(keeper, home,

@@ -93,6 +93,14 @@ bool EndTrial(bool insists) {
   return choice.pays || insists;
 }
 
+// For an evaluation within another, which runs the ordinary functions.
+constinit bool is_suspended = false;
+
+void SuspendSkipping() {
+  is_suspended |= std::exchange(__tine_skip_is_on, false);
+  WakeAllLogic();
+}
+
 // Whoever asks for audits wants logic to sleep, whether or not that pays.
 [[gnu::noinline]] void DoDuty(std::uint64_t asked_audit_period) {
   const UncountedWork uncounted;
@@ -126,7 +134,8 @@ bool EndTrial(bool insists) {
 extern "C" {
 
 void __tine_skip_begin(std::uint64_t asked_audit_period) {
-  if (depth++ != 0) return;
+  // A function has one place for the variables that its chunks share, and may be under way.
+  if (depth++ != 0) return SuspendSkipping();
   if (++evaluations >= next_duty || (__tine_skip_is_on && !turns.are_trusted())) [[unlikely]]
     DoDuty(asked_audit_period);
 }
@@ -136,6 +145,7 @@ void __tine_skip_end() {
   if (turns.running != nullptr) [[unlikely]]
     WakeAllLogic();
   if (--depth == 0) turns.running = nullptr;
+  if (depth == 1) __tine_skip_is_on = std::exchange(is_suspended, false);
 }
 
 void __tine_skip_run(const Function& function, std::uint64_t segment, abi::Address module, void* passing) {
