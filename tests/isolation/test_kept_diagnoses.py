@@ -28,8 +28,10 @@ def test_each_reader_is_shown_what_a_model_of_their_rights_allows(start_cluster,
     cluster, dice = start_cluster(3, *SMALL), random.Random(1)
     users = {name: add_user(cluster, name, *groups) for name, groups in GROUPS.items()}
     address = cluster.nodes()[0]["address"]
-    for number, shares in enumerate([([], ["cpu"]), *((dice.choice([["cpu"], ["io"]]), dice.choice([["io"], ["cpu", "io"]])) for _ in range(3))]):
-        good, bad = (night(add_user(cluster, "alice", *groups), tmp_path, build, f"job{number}") for groups, build in zip(shares, (GOOD, BAD)))
+    drawn = [(dice.choice([["cpu"], ["io"]]), dice.choice([["io"], ["cpu", "io"]])) for _ in range(3)]
+    for number, shares in enumerate([([], ["cpu"]), *drawn]):
+        good, bad = (night(add_user(cluster, "alice", *groups), tmp_path, build, f"job{number}")
+                     for groups, build in zip(shares, (GOOD, BAD)))
         alice = add_user(cluster, "alice")
         alice.check("why", bad, "--task", "boot")
         reads = {name: [bool(set(groups) & set(share)) for share in shares] for name, groups in GROUPS.items()}
