@@ -35,6 +35,7 @@ struct JobFlags {
   std::optional<double> timeout_seconds;
   std::uint32_t most_failures = 0;
   bool verify = false;
+  bool is_gate = false;  // With --fail-on new.
   std::optional<std::uint64_t> trail_bytes;
   std::optional<std::uint64_t> stack_bytes;
   std::vector<std::filesystem::path> destinations;  // Of its files and reports. No command finds those.
@@ -43,6 +44,9 @@ struct JobFlags {
 
 // This account's, for RunSpec::user.
 std::string UserName();
+
+// A job that only fails with that error, to stand in its night for one that was refused.
+JobFlags RefusalOf(const JobFlags& flags, const Error& error);
 
 // A job whose flags and files have been checked.
 class Job {
@@ -54,6 +58,10 @@ class Job {
   const RunSpec& spec() const { return spec_; }
   // Every file of the user's that the job is made from, or reads as it runs.
   const std::vector<std::filesystem::path>& source_paths() const { return source_paths_; }
+  const std::vector<std::string>& warnings() const { return warnings_; }
+
+  // One of them that only its owner may read. The run is then shared with no group.
+  const std::optional<std::filesystem::path>& private_file() const { return private_file_; }
 
   // Stores what `service` lacks. There is no run yet, so the process may end at any point of this.
   Result<> Store(RunService& service, bool attended);
@@ -72,9 +80,13 @@ class Job {
   Result<> TakeLogFrom(RunService& saved_runs, const std::string& run);
 
   RunSpec spec_;
+  std::uint64_t rules_version_ = 0;  // Its program's.
   LocalFiles user_files_;
+  std::vector<FileRef> piped_files_;
+  std::optional<std::filesystem::path> private_file_;
   std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;
+  std::vector<std::string> warnings_;
   std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.
   std::optional<TestList> given_logs_list_;
   std::map<std::string, std::uint32_t> repeated_seeds_;  // By the test's name.

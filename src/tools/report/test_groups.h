@@ -1,8 +1,8 @@
 // Tests that failed in the same way, and which of them are new.
 #pragma once
 
+#include "execute/judge/signature.h"
 #include "tools/client/run_service.h"
-#include "tools/report/signature.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -35,9 +35,14 @@ class LastRuns {
 };
 
 // Sets each failure's `novelty`, by its run's baseline, or else by the last earlier run of its job that did not leave
-// its section unfinished, or end before forking it. If there is none, or on an error, it stays unknown.
+// its section unfinished, or end before forking it, and was no gate's. A test is old only if each of its findings is.
+// If there is none, or on an error, it stays unknown.
 // `listed` may be LastRuns::Before of these runs, and of any others.
-Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed = nullptr);
+Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const LastRuns* listed = nullptr,
+                         bool is_for_gate = false);
+
+// After MarkNewFailures: whether --fail-on new lets a list's tests through.
+bool HasNothingNew(const TestCases& tests);
 
 struct TestGroup {
   struct Member {
@@ -50,12 +55,13 @@ struct TestGroup {
   std::vector<Member> members;  // The new ones come first.
   std::size_t new_count = 0;
   bool is_new_error = false;  // The last run of none of its jobs had it.
+  bool is_old_error = false;  // One had. It is neither if no member could be compared.
 };
 
 // Of the tests that failed or timed out, by their signatures. New errors come first, and then larger groups.
 std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs);
 
-// Of a test that has a `failure`: its first line.
+// Of a test that has a `failure`: its `new_error`, or else the first line of its reason.
 std::string FirstErrorOf(const TestCase& test);
 void AddFirstErrors(const TestCases& tests, Signatures& signatures);
 

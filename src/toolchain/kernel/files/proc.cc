@@ -6,6 +6,7 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/devices.h"
 #include "toolchain/kernel/files/paths.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/machine.h"
 #include "toolchain/kernel/process/stopwatch.h"
 
@@ -50,7 +51,7 @@ std::string Statistics() {
 }
 
 std::string Uuid() {
-  tally.has_met_chance = true;
+  NoteChance();
   const std::string digits = Hex(entropy.Next(), 16) + Hex(entropy.Next() >> 2 | std::uint64_t{1} << 63, 16);
   return Text(digits.substr(0, 8), "-", digits.substr(8, 4), "-4", digits.substr(13, 3), "-", digits.substr(16, 4), "-",
               digits.substr(20), "\n");
@@ -95,6 +96,9 @@ void AddUnlessPresent(Inode& folder, const std::string& name, std::string_view t
   const InodePointer file = Inode::Make(S_IFREG | 0644);
   std::ignore = file->contents.Write(0, text);
   folder.Add(name, file);
+  // Each step makes it afresh, so it is passed on only if the test changes it.
+  file->contents.ForgetChanges();
+  file->is_new = folder.is_new = false;
 }
 
 }  // namespace
@@ -111,6 +115,7 @@ void AddMachineFiles() {
   for (const char* path : {"/tmp", "/var/tmp", "/dev/shm"}) {
     if (const Result<InodePointer> folder = MakeFolders(path)) (*folder)->mode = S_IFDIR | 01777;
   }
+  RootFolder()->Find("dev")->is_new = false;
   if (const Result<InodePointer> etc = MakeFolders("/etc")) {
     AddUnlessPresent(**etc, "passwd",
                      Text("root:x:0:0::/root:/bin/sh\ntine:x:", kUserId, ":", kUserId, "::/tmp:/bin/sh\n"));
