@@ -137,11 +137,20 @@ def test_long_files_that_are_not_delivered_leave_the_disk(cluster_on_disks, fold
 
 
 @pytest.mark.cluster
-def test_a_cluster_takes_commands_only_once_its_upgrade_is_finished(folder, tmp_path):
+@pytest.mark.parametrize(("release", "level"), [("d6533750", 9), ("f1de0823", 10)])
+def test_a_cluster_takes_commands_only_once_its_upgrade_is_finished(folder, tmp_path, release, level):
     job = "--tests", write_list(folder, {"t": {}}, image=str(shell_image()), command="true")
-    thaw("d6533750", "cluster", tmp_path / "c")
+    thaw(release, "cluster", tmp_path / "c")
     with cluster_in_own_network(tmp_path / "c") as cluster:
         refused = cluster.up(3).run(*job)
-        assert refused.code == 2 and "commands need level 10, and the cluster is at level 9" in refused.stderr, refused
+        assert refused.code == 2 and f"needs level 11, and the cluster is at level {level}; use the earlier" in refused.stderr, refused
         cluster.check("cluster", "finish-upgrade")
         cluster.check("run", *job)
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H3520: a client has only its own release's kernel")
+def test_an_upgraded_client_can_run_commands_before_the_upgrade_is_finished(folder, tmp_path):
+    thaw("f1de0823", "cluster", tmp_path / "c")
+    with cluster_in_own_network(tmp_path / "c") as cluster:
+        cluster.up(3).check("run", "--tests", write_list(folder, {"t": {}}, image=str(shell_image()), command="true"))

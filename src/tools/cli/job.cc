@@ -97,10 +97,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto live_files = TRY(ParseLiveFiles(flags.live));
   std::optional<ListFile> list;
   if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
-  if (list && list->HasCommands()) TRY(saved_runs.CheckRunsCommands());
-  if (const Result<> can = flags.most_failures > 0 ? saved_runs.CheckRunsCommands() : Result<>(); !can) {
-    return Fail(can.error().kind, "--max-failures needs the level that commands do: {}", can.error().message);
-  }
+  // It brings this release's kernel.
+  if (list && list->HasCommands()) TRY(saved_runs.CheckHasLevel(kLevelOfFindings, "a list with commands or steps"));
+  if (flags.most_failures > 0) TRY(saved_runs.CheckHasLevel(kLevelOfCommands, "--max-failures"));
   Job job;
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
   if (list) std::ranges::transform(list->sources, std::back_inserter(job.source_paths_), &ListFile::Source::path);

@@ -258,14 +258,15 @@ class ClusterService : public RunService {
   std::optional<std::string> OwnUser() override { return link_.config().credentials.user().name; }
 
   // A level never falls, so a folder that has it need not ask.
-  Result<> CheckRunsCommands() override {
-    if (link_.config().cluster.level >= kLevelOfCommands) return {};
+  Result<> CheckHasLevel(Level needed, std::string_view what) override {
+    if (link_.config().cluster.level >= needed) return {};
     const Level level = TRY(link_.Call(ReadConfig())).level;
-    if (level >= kLevelOfCommands) return {};
+    if (level >= needed) return {};
     return Fail(ErrorKind::kBadInput,
-                "commands need level {}, and the cluster is at level {}; upgrade every node, and run `tine cluster "
-                "finish-upgrade`",
-                std::to_underlying(kLevelOfCommands), std::to_underlying(level));
+                "{} needs level {}, and the cluster is at level {}; use the earlier release's `tine`, or upgrade every "
+                "node and run "
+                "`tine cluster finish-upgrade`",
+                what, std::to_underlying(needed), std::to_underlying(level));
   }
 
   Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) override {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <stop_token>
 
+#include "base/level.h"
 #include "cluster/catalog/node_load.h"
 #include "runs/run/manifest.h"
 #include "runs/run/run_id.h"
@@ -59,8 +60,8 @@ class RunService {
   // The same, but not random: the next id for an import to try, if it cannot have `taken`.
   virtual RunId IdAfter(RunId taken) const { return IdOfCopy(taken); }
 
-  // kBadInput if it is a cluster that is not yet at the level of commands.
-  virtual Result<> CheckRunsCommands() { return {}; }
+  // kBadInput if it is a cluster that is not yet at that level. `what` needs it, as in "--max-failures".
+  virtual Result<> CheckHasLevel(Level /*needed*/, std::string_view /*what*/) { return {}; }
   // The name that it gives the runs of this client, if that is not the one that they were submitted with.
   virtual std::optional<std::string> OwnUser() { return std::nullopt; }
 
