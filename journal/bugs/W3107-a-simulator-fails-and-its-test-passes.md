@@ -20,4 +20,5 @@ What is left is a bench with no library that simply stops. Icarus 11 and GHDL en
 
 **Test:** `test_evidence.py` in `tests/linux_commands`. `test_a_bench_that_runs_dry_before_its_finish_does_not_pass` is expected to fail.
 
-**Cost:** COST_3107 A script that expects a cocotb test to fail, or a simulator to fail behind a pipe, needs an `excuse`. A bench that uses one of those libraries and never asks for its report needs a `pass`.
+**Cost:** A test that prints two million lines took 0.89 s of processor time against 0.65 s as a bench, and 1.42 s against 1.19 s as a command, together with the change to findings. A short one took the same. Those are medians of three, on a crowded host.
+A script that expects a cocotb test to fail, or a simulator to fail behind a pipe, needs an `excuse`. A bench that uses one of those libraries and never asks for its report needs a `pass`.
