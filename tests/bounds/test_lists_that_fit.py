@@ -66,7 +66,6 @@ def test_a_command_is_charged_once_for_what_its_processes_share(tine, tmp_path):
     assert outcome.code == 0, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3306: each mmap walks all of a command's mappings")
 def test_a_command_can_make_many_stacks(tine, tmp_path):
     outcome = run_perl(tine, tmp_path / "list", STACKS, timeout=2)
     verdict = verdicts(tine, outcome.result["run"])["t"]
