@@ -9,7 +9,7 @@ The costs of many waivers, which were found with it, are [H3571](H3571-waivers-c
 
 **Cause:** `AddressSpace::FindRoom` walked every region from the top.
 
-**Fix:** An address space keeps its runs of regions that touch, and `FindRoom` walks only those. It chooses the same addresses. The model's whole run now takes about 1 s.
+**Fix:** An address space keeps its runs of regions that touch, and `FindRoom` walks only those. It chooses the same addresses. A process may have 63,000 regions, where it had 60,000 and Linux allows 65,530. The model's whole run now takes about 1 s.
 
 **Test:** `test_a_command_can_make_many_stacks` in `tests/bounds/test_lists_that_fit.py`. The case `gaps` in `tests/linux_commands/test_calls.py` checks the places.
 

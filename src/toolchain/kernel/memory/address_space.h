@@ -39,7 +39,7 @@ struct Region {
   int host_file = -1;
   std::uint64_t host_start = 0;
   std::shared_ptr<void> mapping;  // See Inode::mappings.
-  std::shared_ptr<void> writer;  // See Contents::NoteSharedWriter.
+  std::shared_ptr<void> writer;   // See Contents::NoteSharedWriter.
 };
 
 // The memory of a process, or of those that share it after vfork. It is one process of the host's, and only that one

@@ -10,7 +10,7 @@ namespace {
 
 constexpr int kAllProtections = PROT_READ | PROT_WRITE | PROT_EXEC;
 // Fewer than Linux allows by default, so that the host's limit is seldom met first.
-constexpr std::size_t kMostRegions = 60'000;
+constexpr std::size_t kMostRegions = 63'000;
 // What is more than any host has is refused, as by Linux, unless the call says to reserve nothing.
 constexpr std::uint64_t kMostReservedBytes = 1024 * kGiB;
 
