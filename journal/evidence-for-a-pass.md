@@ -33,7 +33,7 @@ OSVVM, UVVM and SVUnit count their own errors, and let a bench say that it expec
 Their forms were taken from their sources, and then provoked.
 
 cocotb 1.9.2, 2.0.1 and 2.1.0 were run on Icarus, with sound, failing, expected, skipped, empty and dying tests. So were OSVVM 2022.12 and UVVM Light on GHDL 2.0, and SVUnit on Verilator 5.052, each sound, failing and ending early.
-All had the right verdict. The forms of later releases of OSVVM are from its sources alone, and no UVM bench was run for its missing summary.
+All had the right verdict. pyuvm's example with negative tests passed once its list excused their messages. The forms of later releases of OSVVM are from its sources alone, and no UVM bench was run for its missing summary.
 
 ## Seeds
 
