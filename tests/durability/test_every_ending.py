@@ -237,7 +237,7 @@ def test_gdb_reaches_all_that_a_cancelled_test_had_printed(tine, compile_program
     """L3543"""
     run = tine.submit("--tests", write_list(tmp_path, {"one": ["clock"]}), compile_program(SAYS_AND))
     try:
-        wait_until(lambda: (read := tine("logs", run, "--task", "one", "--file", "wave.vcd")).code == 0 and not read.stderr, "it has printed")
+        wait_until(lambda: (read := tine("logs", run, "--task", "one", "--file", "wave.vcd")).code == 0 and not read.stderr, "it printed")
     finally:
         tine.check("cancel", run, "--task", "one")
     kept = tine.wait(run).files["one/stdout.log"].decode().splitlines()[-1]

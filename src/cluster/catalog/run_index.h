@@ -118,7 +118,7 @@ class RunIndex {
 
   std::map<RunId, Row> rows_;
   ByHolders by_holders_;
-  std::map<RunId, std::vector<Member>> lacking_;  // Each said in that life that it does not have its share.
+  std::map<RunId, std::vector<Member>> lacking_;    // Each said in that life that it does not have its share.
   std::map<RunId, std::vector<Holders>> progress_;  // Of open runs. Their leads repair it, so it is only counted.
   BinSize bin_size_;
   std::set<Ownership> owners_;

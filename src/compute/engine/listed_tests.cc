@@ -40,9 +40,11 @@ ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, c
   for (const auto& [attempt, question] : asked) {
     const std::uint32_t test = attempt->id().task.number();
     std::optional<ViewOfTest> view = attempt->test_window()->Await(question, give_up);
-    if (view && is_abort)
+    if (view && is_abort) {
       stopped.Add(test, *std::move(view), std::shared_ptr<TestWindow>(attempt, attempt->test_window()));
-    if (view && !is_abort) views.emplace(test, *std::move(view));
+    } else if (view) {
+      views.emplace(test, *std::move(view));
+    }
   }
   return is_abort ? stopped.Parting() : views;
 }

@@ -21,7 +21,7 @@ class RunningTests {
     LookOn look;
     // Begins a chain of the input log with that entry, if there is one; and then waits until the chain is safe.
     std::function<Result<>(const TaskId& chain, const std::optional<LogEntry>&)> log;
-    std::function<Result<Bytes>(std::uint32_t test)> read_log;  // SaveLogOfTest.
+    std::function<Result<Bytes>(std::uint32_t test)> read_log;                         // SaveLogOfTest.
     std::function<std::optional<Cancellation>(std::uint32_t test)> find_cancellation;  // In the input log.
     ShownText::Store store;
     std::function<std::uint64_t()> free_bytes;  // Of the disk that has that.

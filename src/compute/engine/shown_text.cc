@@ -205,11 +205,11 @@ Result<> ShownText::AddTo(Salvage& salvage, const ViewsOfTests& parting, Destina
     std::map<std::string, FileRef> files = TRY(WriteFilesOf(number, view, salvage, memory, to));
     std::erase_if(files, [&](const auto& file) {
       return ended.contains(number) && !IsText(file.first) &&
-             !ended.at(number)->files.contains(test + "/" + file.first);
+             !ended.at(number)->files.contains(fmt::format("{}/{}", test, file.first));
     });
     if (!ended.contains(number) && !test.empty()) files.insert({{kStdoutLog, {}}, {kStderrLog, {}}});
     for (const auto& [name, file] : files) {
-      const std::string path = test + "/" + name;
+      const std::string path = fmt::format("{}/{}", test, name);
       if (RivalIn(salvage.files_of_unfinished, path) != nullptr) continue;
       salvage.files_of_unfinished[path] = {TaskId::Root().Child(number), file};
     }

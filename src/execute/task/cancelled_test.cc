@@ -57,7 +57,7 @@ Result<> AddFilesOf(const Cancellation& cancellation, const std::string& test_na
     if (IsPlainRelativeName(name)) files[name] = TRY(WriteDecompressed(frame, sink));
   }
   for (const auto& [name, file] : files) {
-    const std::string path = test_name + "/" + name;
+    const std::string path = fmt::format("{}/{}", test_name, name);
     if (RivalIn(outputs, path) == nullptr) outputs[path] = {maker, file};
   }
   return {};

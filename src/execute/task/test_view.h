@@ -46,7 +46,7 @@ struct ViewOfTest {
   };
 
   std::string test;
-  std::map<std::string, Part> files;  // By name in its folder. One that it does not have is left out.
+  std::map<std::string, Part> files;     // By name in its folder. One that it does not have is left out.
   std::map<std::string, FileRef> whole;  // kWhole: likewise. Their blobs are in the run's cache on its node.
   bool is_partial = false;               // kParting: that would give more. kWhole: its node is still at it.
   TINE_FIELDS(test, files)
@@ -60,7 +60,7 @@ using ViewsOfTests = std::map<std::uint32_t, ViewOfTest>;  // By k, for task 0.k
 // All that the result of a cancelled test is made from. It is in the run's input log.
 struct Cancellation {
   std::string user;
-  ViewOfTest view;  // With no files, if the test was not running.
+  ViewOfTest view;                         // With no files, if the test was not running.
   std::map<std::string, Bytes> long_logs;  // From level 11. More files of that view's, each as one frame of zstd.
   TINE_FIELDS(user, view)
   TINE_ADDED_FIELDS(long_logs)
