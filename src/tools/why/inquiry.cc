@@ -72,6 +72,7 @@ class Inquiry {
         explanation_{failure, {failure.task, failure.label(), FirstErrorOf(failure)}} {}
 
   Result<Explanation> Make() && {
+    NoteReaders(history_.size() - 1);
     TRY(FindCause());
     explanation_.trials.assign(trials_.all().begin(), trials_.all().end());
     return std::move(explanation_);
@@ -79,7 +80,16 @@ class Inquiry {
 
  private:
   const TestCase& failure() const { return explanation_.test; }
-  std::string Name(std::size_t place) const { return NameRun(history_[place]); }
+  // For each run that the diagnosis tells anything of.
+  void NoteReaders(std::size_t place) {
+    std::vector<Diagnosis::Readers>& all = explanation_.diagnosis.readers;
+    Diagnosis::Readers readers{history_[place].user, history_[place].groups};
+    if (std::ranges::count(all, readers) == 0) all.push_back(std::move(readers));
+  }
+  std::string Name(std::size_t place) {
+    NoteReaders(place);
+    return NameRun(history_[place]);
+  }
   Series SeriesOf(std::optional<RunId> Variant::* part, const Variant& base) const {
     return {base, part, Bisection(history_.size())};
   }
@@ -97,7 +107,8 @@ class Inquiry {
       if (!saved) continue;
       const std::vector<const TestCase*> tests = (*saved)->CounterpartsOf(failure());
       if (tests.empty() && IsAnswer(history_[place].status)) return GoodRun{place};
-      const auto passed = std::ranges::find(tests, TestVerdict::kPassed, &TestCase::verdict);
+      const auto passed =
+          std::ranges::find_if(tests, [&](const TestCase* test) { return CountsAsPassed(*test, failure()); });
       const auto had_it = [&](const TestCase* test) { return CompareErrors(*test, failure()) != Likeness::kNone; };
       if (passed != tests.end() && std::ranges::none_of(tests, had_it)) return GoodRun{place, **passed};
     }
@@ -139,7 +150,8 @@ class Inquiry {
 
   Result<> FindCause() {
     if (history_.size() == 1)
-      return Conclude(Kind::kUnknown, "No earlier run of this job is saved, so there is nothing to compare it with.");
+      return Conclude(Kind::kUnknown,
+                      "No earlier run of this job is saved that you may read, so there is nothing to compare it with.");
     const std::optional<GoodRun> good = FindGoodRun();
     LimitTrials(good);
     Series programs = SeriesOf(&Variant::program_of, own_);
@@ -220,7 +232,10 @@ class Inquiry {
     const std::size_t good = *series.search.last_good(), bad = series.search.first_bad();
     Diagnosis& diagnosis = explanation_.diagnosis;
     diagnosis.last_good = history_[good].id;
-    for (std::size_t place = good + 1; place <= bad; ++place) diagnosis.suspects.push_back(history_[place].id);
+    for (std::size_t place = good + 1; place <= bad; ++place) {
+      diagnosis.suspects.push_back(history_[place].id);
+      NoteReaders(place);
+    }
     if (bad == good + 1) diagnosis.labels = history_[bad].labels;
     explanation_.passing = series.At(history_[good]);
     const Trial& passing = *TRY(trials_.Run(*explanation_.passing));
@@ -272,7 +287,10 @@ Result<Explanation> Explain(RunService& service, RunId run, const std::string& t
     return Fail(ErrorKind::kBadInput, "the test {} of run {} has not failed: its verdict is {}",
                 Quoted(failure.label()), ToString(run), ToString(failure.verdict()));
   }
-  return Inquiry(service, TRY(ListHistoryOrBaselines(service, saved->manifest.Summary())), failure, options).Make();
+  // The question is about the error that the reports show, which may be a new one behind an old one.
+  RunTests asked = {saved->manifest.Summary(), {failure}};
+  if (failure.findings.size() > 1) TRY(MarkNewFailures(service, {&asked, 1}));
+  return Inquiry(service, TRY(ListHistoryOrBaselines(service, asked.run)), asked.tests.front(), options).Make();
 }
 
 }  // namespace tine
