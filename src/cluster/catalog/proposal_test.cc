@@ -1,6 +1,7 @@
 #include "cluster/catalog/proposal.h"
 
 #include "cluster/catalog/example_cluster.h"
+#include "cluster/catalog/run_index.h"
 #include "cluster/catalog/upkeep.h"
 
 namespace tine {
@@ -67,6 +68,24 @@ TEST(Proposal, AnAbortWaitsForRoomForEveryCopyOfWhatWasShown) {
   EXPECT_EQ(CarryOut(entry, ViewOf(3), full).error().kind, ErrorKind::kAbort);
   EXPECT_EQ(CarryOut(entry, ViewOf(4), full).error().kind, ErrorKind::kAbort);
   EXPECT_EQ(CarryOut(entry, ViewOf(5), full)->results()->holders.size(), kCopies);
+}
+
+// L3001, B3401.
+TEST(RunIndex, CountsARunningJobsProgressAndRemembersItsHoldersNewLives) {
+  ClusterView view = ViewOf(3);
+  RunEntry entry = AnsweredRun(RunStage::kOpen);
+  entry.parts = {{FileNamed("program"), PartRole::kFile, Place(view, PlacementKey())}};
+  entry.progress = {.copies = {entry.parts[0].holders}};
+  RunIndex index;
+  index.Set({entry, /*revision=*/1});
+  Restart(view, NodeId{1});
+  for (const CheckCopies& question : index.Questions(view, [](NodeId /*node*/) { return false; })) {
+    index.OnAnswer(question, /*lacking=*/{});
+  }
+  EXPECT_EQ(index.CountShort(view), 1);
+  entry.progress->copies = {Place(view, PlacementKey())};
+  index.Set({entry, /*revision=*/2});
+  EXPECT_EQ(index.CountShort(view), 0);
 }
 
 TEST(Proposal, AHolderThatRestartsOnTheWayProvesItsShareAgain) {
