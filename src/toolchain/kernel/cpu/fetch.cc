@@ -22,7 +22,6 @@ DecodedInstruction Fetcher::At(Address pc) const {
   std::array<std::uint8_t, DecodedInstruction::kMostBytes> original{};
   const std::size_t size = std::min(original.size(), code.size());
   std::copy_n(code.begin(), size, original.begin());
-  ThisSpace().opened_code().PassGuard(pc);
   original[0] = ThisSpace().opened_code().OriginalOfTrap(pc);
   return Decode(std::span(original).first(size));
 }

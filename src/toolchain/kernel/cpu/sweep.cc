@@ -146,7 +146,7 @@ class Sweeper {
     for (; index < table.size() && table.Start(index) < end_; ++index) {
       const std::uint64_t start = table.Start(index), size = table.Size(index);
       if (size == 0 || start < known_end || !function_.Decode(Read(start, size), size)) continue;
-      function_.IsInStep() ? SweepPlainFunction(start, size) : SweepTangledFunction(start, size);
+      function_.IsInStep() ? SweepPlainFunction(start) : SweepTangledFunction(start, size);
       SweepGap(known_end, start, /*is_among_functions=*/known_end != 0);
       known_end = start + size;
     }
@@ -161,42 +161,16 @@ class Sweeper {
   }
   bool IsInChunk(std::uint64_t offset) const { return offset >= begin_ && offset < end_; }
   void Doubt(std::uint64_t offset) {
-    if (IsInChunk(offset)) swept_.doubtful_pages |= PageOf(offset);
+    if (IsInChunk(offset)) swept_.doubtful_pages |= 1 << (offset - begin_) / kPageBytes;
   }
-  std::uint16_t PageOf(std::uint64_t offset) const { return 1 << (offset - begin_) / kPageBytes; }
 
-  void SweepPlainFunction(std::uint64_t start, std::uint64_t size) {
+  void SweepPlainFunction(std::uint64_t start) {
     const auto is_wanted = [&](std::uint64_t at) { return IsInChunk(start + at); };
     if (std::ranges::none_of(function_.suspects(), is_wanted)) return;
-    const bool may_trap = !function_.NamesItself();
-    if (may_trap) function_.Follow(/*passes_calls=*/false);
-    std::vector<std::uint64_t> unsure;
-    for (const std::uint64_t at : function_.suspects()) {
-      if (!function_.IsReached(at)) {
-        unsure.push_back(at);
-      } else {
-        MustTrap(function_.At(at).kind) ? Trap(start, at) : Doubt(start + at);
-      }
-    }
-    if (!unsure.empty() && may_trap && IsInChunk(start) && IsInChunk(start + size - 1)) Guard(start, size, unsure);
-    for (const std::uint64_t at : unsure) Doubt(start + at);
-  }
-
-  // Takes from `unsure` those that only a return from a call leads to. Their pages may hold other functions that are
-  // hot, so they are in doubt only once one of the first calls is made.
-  void Guard(std::uint64_t start, std::uint64_t size, std::vector<std::uint64_t>& unsure) {
-    std::vector<std::uint64_t> calls;
-    std::uint16_t pages = 0;
-    for (std::uint64_t at = 0; at < size; ++at) {
-      if (function_.IsReached(at) && MayNotReturn(function_.At(at).kind)) calls.push_back(at);
-    }
-    function_.Follow(/*passes_calls=*/true);
-    for (const std::uint64_t at : unsure) pages |= function_.IsReached(at) ? PageOf(start + at) : 0;
-    if (std::erase_if(unsure, [&](std::uint64_t at) { return function_.IsReached(at); }) == 0) return;
-    for (const std::uint64_t at : calls) {
-      Trap(start, at);
-      swept_.guards[start + at - begin_] = pages | PageOf(start + at);
-    }
+    if (!function_.NamesItself()) function_.Follow(/*passes_calls=*/false);
+    // No list of the ways into an instruction is complete, so one that has no trap always puts its page in doubt.
+    for (const std::uint64_t at : function_.suspects())
+      function_.IsReached(at) && MustTrap(function_.At(at).kind) ? Trap(start, at) : Doubt(start + at);
   }
 
   void Trap(std::uint64_t start, std::uint64_t at) {

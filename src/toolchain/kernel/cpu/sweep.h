@@ -14,10 +14,8 @@ namespace tine::kernel {
 inline constexpr std::uint64_t kSweepBytes = 64 << 10;
 
 struct SweptChunk {
-  mutable std::uint16_t doubtful_pages = 0;     // It only grows, and decides nothing that a command can see.
+  std::uint16_t doubtful_pages = 0;
   std::map<std::uint16_t, std::uint8_t> traps;  // The first byte of each, by its place in the chunk.
-  // Those of the traps that are over calls, each with the pages that are in doubt once it has been run.
-  std::map<std::uint16_t, std::uint16_t> guards;
 };
 
 // `offset` is a multiple of kSweepBytes. The result is remembered until the file changes.

@@ -33,7 +33,9 @@ struct Pipe {
 class PipeEnd : public File {
  public:
   PipeEnd(const InodePointer& inode, int flags)
-      : File(inode, flags), pipe_(std::static_pointer_cast<Pipe>(inode->user.lock())) {
+      : File(inode, flags),
+        pipe_(std::static_pointer_cast<Pipe>(inode->user.lock())),
+        needs_partner_(static_cast<bool>(inode->parent)) {
     if (!pipe_) inode->user = pipe_ = std::make_shared<Pipe>();
     // A partner that is there now counts as one that has come.
     readers_before_ = pipe_->readers_ever - pipe_->readers;
@@ -47,6 +49,7 @@ class PipeEnd : public File {
   Kind kind() const override { return Kind::kPipe; }
   Pipe& pipe() const { return *pipe_; }
   bool has_had_partner() const {
+    if (!needs_partner_) return true;
     return is_readable() ? pipe_->writers_ever != writers_before_ : pipe_->readers_ever != readers_before_;
   }
 
@@ -101,6 +104,7 @@ class PipeEnd : public File {
   }
 
   std::shared_ptr<Pipe> pipe_;
+  bool needs_partner_;  // A pipe with no name had both ends from the start.
   std::uint64_t readers_before_ = 0, writers_before_ = 0;
 };
 
@@ -129,6 +133,11 @@ std::string PeekAtPipe(const File& file, std::uint64_t most) {
   for (const Pipe::Page& page : static_cast<const PipeEnd&>(file).pipe().pages)
     bytes += std::string_view(page.bytes).substr(page.taken, most - bytes.size());
   return bytes;
+}
+
+bool HasNoWriter(const File& file) {
+  if (file.kind() != File::Kind::kPipe) return (file.Events() & POLLHUP) != 0;
+  return static_cast<const PipeEnd&>(file).pipe().writers == 0;
 }
 
 std::uint64_t RoomInPipe(const File& file) {

@@ -10,6 +10,8 @@ Result<FilePointer> OpenPipe(const InodePointer& inode, int flags);
 CallResult Pipe2(Address numbers, int flags);
 // The first bytes in a pipe, which stay there; and how many more it surely takes.
 std::string PeekAtPipe(const File& file, std::uint64_t most);
+// Unlike POLLHUP, it holds too for a pipe with a name that never had a writer.
+bool HasNoWriter(const File& file);
 std::uint64_t RoomInPipe(const File& file);
 // F_GETPIPE_SZ and F_SETPIPE_SZ.
 CallResult ControlPipeSize(File& file, int request, std::uint64_t size);

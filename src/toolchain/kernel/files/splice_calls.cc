@@ -108,8 +108,7 @@ CallResult CopyFromPipe(const End& from, const End& to, std::uint64_t most, unsi
   const bool may_wait = (flags & SPLICE_F_NONBLOCK) == 0;
   if (from.file->inode() == to.file->inode()) return Error(EINVAL);
   std::string bytes = PeekAtPipe(*from.file, most);
-  if (bytes.empty())
-    return (from.file->Events() & POLLHUP) != 0 ? 0 : CallResult(WaitForFile(from.file, POLLIN, may_wait));
+  if (bytes.empty()) return HasNoWriter(*from.file) ? 0 : CallResult(WaitForFile(from.file, POLLIN, may_wait));
   const CallResult count = to.Write(bytes);
   if (count == Error(EAGAIN)) return WaitForFile(to.file, POLLOUT, may_wait || !IsPipe(*to.file));
   if (count && takes) TRY(from.Read(*count));

@@ -26,8 +26,8 @@ bool Continues(const std::pair<const Address, Region>& first, const std::pair<co
   const Region& b = second.second;
   return a.end == second.first && a.protection == b.protection && a.is_shared == b.is_shared &&
          a.may_write == b.may_write && (!a.file || a.was_writable == b.was_writable) &&
-         a.is_past_end == b.is_past_end && a.is_forked == b.is_forked && a.file == b.file &&
-         a.host_file == b.host_file && (!a.file || a.offset + (a.end - first.first) == b.offset);
+         a.is_past_end == b.is_past_end && a.is_forked == b.is_forked && a.is_dumped == b.is_dumped &&
+         a.file == b.file && a.host_file == b.host_file && (!a.file || a.offset + (a.end - first.first) == b.offset);
 }
 
 // The host moves only what is one mapping to it, and may not have merged what we have.
@@ -60,6 +60,8 @@ AddressSpace::AddressSpace(const AddressSpace& parent)
       forbids_dump(parent.forbids_dump),
       regions_(parent.regions_),
       spans_(parent.spans_),
+      mapped_bytes_(parent.mapped_bytes_),
+      data_bytes_(parent.data_bytes_),
       opened_code_(parent.opened_code_),
       has_code_changed_(parent.has_code_changed_),
       seen_code_writes_(parent.seen_code_writes_) {}
@@ -104,7 +106,9 @@ Result<> AddressSpace::Protect(Address begin, Address end, int protection) {
     if (region.protection == protection) continue;
     has_code_changed_ |= std::exchange(region.has_run, false);
     CloseCode(entry->first, region.end);
+    Count(entry->first, region, -1);
     region.protection = protection;
+    Count(entry->first, region, 1);
     region.was_writable |= (protection & PROT_WRITE) != 0;
     ProtectOnHost(entry->first, region.end, protection);
   }
@@ -134,6 +138,12 @@ void AddressSpace::DropUnforked() {
   for (const auto& [begin, region] : std::map(regions_)) {
     if (!region.is_forked) Unmap(begin, region.end);
   }
+}
+
+void AddressSpace::SetDumped(Address begin, Address end, bool is_dumped) {
+  const auto first = Split(begin);
+  std::for_each(first, Split(end), [&](auto& entry) { entry.second.is_dumped = is_dumped; });
+  MergeAround(begin, end);
 }
 
 void AddressSpace::Move(Address from, std::uint64_t size, Address to) {
@@ -234,11 +244,10 @@ std::uint64_t AddressSpace::Reach(Address address, std::uint64_t size, int acces
   return size;
 }
 
-std::uint64_t AddressSpace::MappedBytes(bool only_data) const {
+std::uint64_t AddressSpace::MappedBytesBetween(Address begin, Address end) const {
   std::uint64_t bytes = 0;
-  for (const auto& [begin, region] : regions_) {
-    if (!only_data || (!region.is_shared && (region.protection & PROT_WRITE) != 0)) bytes += region.end - begin;
-  }
+  for (auto entry = regions_.lower_bound(end); entry != regions_.begin() && (--entry)->second.end > begin;)
+    bytes += std::min(entry->second.end, end) - std::max(entry->first, begin);
   return bytes;
 }
 
@@ -298,6 +307,7 @@ void AddressSpace::Forget(Address begin, Address end) {
   const auto first = Split(begin);
   const auto last = Split(end);
   has_code_changed_ |= std::any_of(first, last, [](const auto& entry) { return entry.second.has_run; });
+  std::for_each(first, last, [&](const auto& entry) { Count(entry.first, entry.second, -1); });
   regions_.erase(first, last);
   spans_.Fill(begin, end);
 }
@@ -306,9 +316,16 @@ void AddressSpace::Insert(Address begin, Region region) {
   const Address end = region.end;
   region.has_run = false;
   region.was_writable |= (region.protection & PROT_WRITE) != 0;
+  Count(begin, region, 1);
   regions_.emplace(begin, std::move(region));
   spans_.Add(begin, end);
   MergeAround(begin, end);
+}
+
+void AddressSpace::Count(Address begin, const Region& region, int sign) {
+  const std::uint64_t change = sign * (region.end - begin);
+  mapped_bytes_ += change;
+  if (!region.is_shared && (region.protection & PROT_WRITE) != 0) data_bytes_ += change;
 }
 
 void AddressSpace::MergeAround(Address begin, Address end) {

@@ -31,6 +31,7 @@ struct Region {
   bool is_past_end = false;   // Of its file. Any access raises SIGBUS.
   bool was_writable = false;  // So it may differ from its file.
   bool is_forked = true;      // False after MADV_DONTFORK.
+  bool is_dumped = true;      // False after MADV_DONTDUMP.
   bool has_run = false;       // The code cache may have some of it.
   InodePointer file;          // Null for private zeros.
   std::uint64_t offset = 0;
@@ -61,6 +62,8 @@ class AddressSpace {
   // Whether a fork's child is to have those pages. The child calls the second.
   void SetForked(Address begin, Address end, bool is_forked);
   void DropUnforked();
+  // Whether a core is to have those pages.
+  void SetDumped(Address begin, Address end, bool is_dumped);
   // From within one region, to where nothing is mapped.
   void Move(Address from, std::uint64_t size, Address to);
   // For exec, which does the first at once, and the second when it loads the next program.
@@ -82,7 +85,8 @@ class AddressSpace {
   // How many of those bytes, from the first, allow that access.
   std::uint64_t Reach(Address address, std::uint64_t size, int access);
   // All of them; or only those that RLIMIT_DATA counts, with the stack's.
-  std::uint64_t MappedBytes(bool only_data = false) const;
+  std::uint64_t MappedBytes(bool only_data = false) const { return only_data ? data_bytes_ : mapped_bytes_; }
+  std::uint64_t MappedBytesBetween(Address begin, Address end) const;
   const std::map<Address, Region>& regions() const { return regions_; }
 
   // Before the instruction at `pc` is run: opens its part of a file's code, if it has not been.
@@ -117,9 +121,12 @@ class AddressSpace {
   void Forget(Address begin, Address end);
   void Insert(Address begin, Region region);
   void MergeAround(Address begin, Address end);
+  // `sign` is 1 as the region comes, and -1 as it goes.
+  void Count(Address begin, const Region& region, int sign);
 
   std::map<Address, Region> regions_;
   Holes spans_;  // The holes in free space: each run of regions that touch, so that FindRoom need not visit them all.
+  std::uint64_t mapped_bytes_ = 0, data_bytes_ = 0;
   OpenedCode opened_code_;
   bool has_code_changed_ = false;
   std::uint64_t seen_code_writes_ = 0;

@@ -107,8 +107,8 @@ CallResult Mmap(Address hint, std::uint64_t size, int protection, int flags, int
   size = PageEnd(size);
   if (offset + size < offset) return Error(EOVERFLOW);
   if ((protection & PROT_WRITE) != 0 && (flags & MAP_NORESERVE) == 0 && size > kMostReservedBytes) return Error(ENOMEM);
-  TRY(CheckGrowth(size, IsData(protection, type != MAP_PRIVATE)));
   const Address begin = TRY(ChoosePlace(hint, size, flags));
+  TRY(CheckGrowth(size - ThisSpace().MappedBytesBetween(begin, begin + size), IsData(protection, type != MAP_PRIVATE)));
   Region region{.end = begin + size, .protection = protection & kAllProtections, .is_shared = type != MAP_PRIVATE};
   TRY(SetFile(region, file.get(), size, offset));
   ThisSpace().Map(begin, std::move(region));
@@ -155,7 +155,7 @@ CallResult Mremap(Address from, std::uint64_t old_size, std::uint64_t size, int 
   const std::uint64_t kept = std::min(size, old_size);
   if (space.Find(from) == nullptr || EndOfMapping(from) < from + kept) return Error(EFAULT);
   const bool is_data = IsData(space.Find(from)->protection, space.Find(from)->is_shared);
-  if (size > old_size) TRY(size > kMostReservedBytes ? Error(ENOMEM) : CheckGrowth(size - old_size, is_data));
+  if (size > old_size && size > kMostReservedBytes) return Error(ENOMEM);
   if (is_fixed) {
     const Address end = TRY(EndOfRange(to, size, EINVAL));
     if (to < kUserBegin || (to < from + old_size && from < end)) return Error(EINVAL);
@@ -165,6 +165,7 @@ CallResult Mremap(Address from, std::uint64_t old_size, std::uint64_t size, int 
   } else {
     to = TRY(may_move ? space.FindRoom(size) : Error(ENOMEM));
   }
+  if (size > old_size) TRY(CheckGrowth(size - old_size, is_data));
   Region added = space.From(from);
   if (size < old_size) space.Unmap(from + size, std::min(from + old_size, kUserEnd));
   for (std::uint64_t moved = 0, part = 0; to != from && moved < kept; moved += part) {
@@ -209,7 +210,7 @@ CallResult Madvise(Address begin, std::uint64_t size, int advice) {
       return 0;
     case MADV_NORMAL ... MADV_WILLNEED:
     case MADV_FREE:  // Linux frees those pages only if it is short of memory.
-    case MADV_MERGEABLE ... MADV_DODUMP:
+    case MADV_MERGEABLE ... MADV_NOHUGEPAGE:
     case MADV_COLD:
     case MADV_PAGEOUT:
       TRY(EndOfMappedRange(begin, size));
@@ -217,6 +218,10 @@ CallResult Madvise(Address begin, std::uint64_t size, int advice) {
     case MADV_DONTFORK:
     case MADV_DOFORK:
       ThisSpace().SetForked(begin, TRY(EndOfMappedRange(begin, size)), advice == MADV_DOFORK);
+      return 0;
+    case MADV_DONTDUMP:
+    case MADV_DODUMP:
+      ThisSpace().SetDumped(begin, TRY(EndOfMappedRange(begin, size)), advice == MADV_DODUMP);
       return 0;
     case MADV_REMOVE:
       return PunchHoles(begin, TRY(EndOfMappedRange(begin, size)));

@@ -52,17 +52,6 @@ std::uint8_t OpenedCode::OriginalOfTrap(Address address) const {
   return found != part->swept->traps.end() ? found->second : kTrap;
 }
 
-void OpenedCode::PassGuard(Address address) const {
-  const Part* const part = Find(address);
-  if (part == nullptr) return;
-  const auto guard = part->swept->guards.find(address - part->chunk);
-  if (guard == part->swept->guards.end()) return;
-  part->swept->doubtful_pages |= guard->second;
-  for (Address page = part->chunk; page < part->chunk + kSweepBytes; page += kPageBytes) {
-    if (Find(page) == part && !RunsInPlace(page)) Protect(page, page + kPageBytes, PROT_READ);
-  }
-}
-
 const OpenedCode::Part* OpenedCode::Find(Address address) const {
   const auto found = parts_.upper_bound(address);
   return found != parts_.end() && found->second.begin <= address ? &found->second : nullptr;

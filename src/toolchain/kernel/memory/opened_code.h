@@ -22,8 +22,6 @@ class OpenedCode {
   bool RunsInPlace(Address address) const;
   // What the `hlt` there stands for, if it is not the command's own.
   std::uint8_t OriginalOfTrap(Address address) const;
-  // Before the instruction under that `hlt` is translated: if it is a guard, its pages no longer run in place.
-  void PassGuard(Address address) const;
 
   static constexpr std::uint8_t kTrap = 0xf4;
 

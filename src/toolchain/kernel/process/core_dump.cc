@@ -3,8 +3,10 @@
 #include <elf.h>
 #include <sys/procfs.h>
 #include <sys/user.h>
+#include <algorithm>
 #include <cstring>
 #include "toolchain/kernel/core/ending.h"
+#include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/memory/file_mappings.h"
@@ -16,7 +18,7 @@ namespace {
 constexpr SignalSet kDumping =
     SetOf(SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS);
 // Each page must be read to tell whether it was ever used.
-constexpr std::uint64_t kMostDumpedBytes = 32 * kGiB;
+constexpr std::uint64_t kMostDumpedBytes = 2 * kGiB;
 
 std::string Note(std::uint32_t type, std::string_view bytes) {
   constexpr std::string_view kOwner("CORE\0\0\0\0", 8);
@@ -60,7 +62,7 @@ std::vector<Elf64_Phdr> Loads() {
   std::vector<Elf64_Phdr> loads;
   for (const auto& [begin, region] : ThisSpace().regions()) {
     const bool is_nameless = region.is_shared && region.file->links == 0;
-    if (!region.Allows(PROT_READ) || !(region.MayHaveOwnPages() || is_nameless)) continue;
+    if (!region.is_dumped || !region.Allows(PROT_READ) || !(region.MayHaveOwnPages() || is_nameless)) continue;
     const Address first = region.end == kStackTop ? std::max(begin, PageStart(BottomOfUsedStack())) : begin;
     loads.push_back({.p_type = PT_LOAD,
                      .p_flags = PF_R | (region.Allows(PROT_WRITE) ? PF_W : 0U) | (region.Allows(PROT_EXEC) ? PF_X : 0U),
@@ -70,6 +72,18 @@ std::vector<Elf64_Phdr> Loads() {
                      .p_align = kPageBytes});
   }
   return loads;
+}
+
+// They are absent, and not empty, so that a debugger shows no false zeros.
+void LeaveOutLargest(std::vector<Elf64_Phdr>& loads) {
+  std::ranges::sort(loads, {}, [](const Elf64_Phdr& load) { return std::pair(load.p_filesz, load.p_vaddr); });
+  std::uint64_t total = 0;
+  std::size_t kept = 0;
+  while (kept < loads.size() && (total += loads[kept].p_filesz) <= kMostDumpedBytes) ++kept;
+  if (kept < loads.size())
+    Warn(Text("the core of ", ThisProcess().name, " lacks its largest mappings: it holds 2 GiB"));
+  loads.resize(kept);
+  std::ranges::sort(loads, {}, &Elf64_Phdr::p_vaddr);
 }
 
 std::string Headers(std::size_t count) {
@@ -87,6 +101,7 @@ std::string Headers(std::size_t count) {
 // It stops at the limit.
 Result<> Write(Contents& core, int signal, std::uint64_t limit) {
   std::vector<Elf64_Phdr> loads = Loads();
+  LeaveOutLargest(loads);
   const std::string notes = Notes(signal);
   std::string head = Headers(loads.size() + 1);
   const std::uint64_t notes_at = head.size() + (loads.size() + 1) * sizeof(Elf64_Phdr);
@@ -96,7 +111,6 @@ Result<> Write(Contents& core, int signal, std::uint64_t limit) {
     load.p_offset = std::exchange(size, size + load.p_filesz);
     head += BytesOf(load);
   }
-  if (size > kMostDumpedBytes) FailAsUnsupported("would dump a core of more than 32 GiB");
   head += notes;
   TRY(core.Write(0, std::string_view(head).substr(0, limit)));
   std::uint64_t written = head.size();  // Holes do not count against the limit.

@@ -201,7 +201,9 @@ void GrowStack() {
   AddressSpace& space = ThisSpace();
   const Address bottom =
       kStackTop - PageStart(std::clamp(ThisProcess().limits[RLIMIT_STACK].rlim_cur, kLeastStackBytes, kMostStackBytes));
-  if (const Address unused = std::min(bottom, PageStart(BottomOfUsedStack())); unused > space.stack_bottom)
+  const Address unused = std::min(bottom, PageStart(BottomOfUsedStack()));
+  // After vfork the stack is also the parent's, whose limit is its own.
+  if (unused > space.stack_bottom && ThisProcess().space.use_count() == 1)
     space.Unmap(std::exchange(space.stack_bottom, unused), unused);
   const Region* const stack = space.Find(space.stack_bottom);
   if (stack == nullptr || !space.IsFree(bottom, space.stack_bottom)) return;

@@ -158,6 +158,8 @@ Result<> Socket::Call(const Pointer& listener, const SocketAddress& address) {
   answerer->process_ = listener->process_;
   if (is_tcp()) answerer->options = listener->options;
   process_ = ThisProcess().id;
+  OfferWindow();
+  answerer->OfferWindow();
   Join(shared_from_this(), answerer);
   listener->callers_.push_back(answerer);
   ++listener->wakeups_.input;

@@ -14,16 +14,37 @@ namespace {
 struct Kept {
   int level, name, first_value;
 };
-constexpr Kept kKept[] = {
-    {SOL_SOCKET, SO_REUSEADDR, 0},     {SOL_SOCKET, SO_REUSEPORT, 0},     {SOL_SOCKET, SO_KEEPALIVE, 0},
-    {SOL_SOCKET, SO_BROADCAST, 0},     {SOL_SOCKET, SO_LINGER, 0},        {SOL_SOCKET, SO_OOBINLINE, 0},
-    {SOL_SOCKET, SO_PRIORITY, 0},      {SOL_SOCKET, SO_DONTROUTE, 0},     {SOL_SOCKET, SO_SNDBUF, 212'992},
-    {SOL_SOCKET, SO_RCVBUF, 212'992},  {IPPROTO_IP, IP_TOS, 0},           {IPPROTO_IP, IP_TTL, 64},
-    {IPPROTO_IP, IP_RECVERR, 0},       {IPPROTO_IP, IP_MTU_DISCOVER, 1},  {IPPROTO_IPV6, IPV6_V6ONLY, 0},
-    {IPPROTO_IPV6, IPV6_RECVERR, 0},   {IPPROTO_IPV6, IPV6_TCLASS, 0},    {IPPROTO_TCP, TCP_NODELAY, 0},
-    {IPPROTO_TCP, TCP_CORK, 0},        {IPPROTO_TCP, TCP_QUICKACK, 1},    {IPPROTO_TCP, TCP_KEEPIDLE, 7200},
-    {IPPROTO_TCP, TCP_KEEPINTVL, 75},  {IPPROTO_TCP, TCP_KEEPCNT, 9},     {IPPROTO_TCP, TCP_USER_TIMEOUT, 0},
-    {IPPROTO_TCP, TCP_MAXSEG, 32'768}, {IPPROTO_TCP, TCP_DEFER_ACCEPT, 0}};
+constexpr Kept kKept[] = {{SOL_SOCKET, SO_REUSEADDR, 0},
+                          {SOL_SOCKET, SO_REUSEPORT, 0},
+                          {SOL_SOCKET, SO_KEEPALIVE, 0},
+                          {SOL_SOCKET, SO_BROADCAST, 0},
+                          {SOL_SOCKET, SO_LINGER, 0},
+                          {SOL_SOCKET, SO_OOBINLINE, 0},
+                          {SOL_SOCKET, SO_PRIORITY, 0},
+                          {SOL_SOCKET, SO_DONTROUTE, 0},
+                          {SOL_SOCKET, SO_SNDBUF, 212'992},
+                          {SOL_SOCKET, SO_RCVBUF, 212'992},
+                          {IPPROTO_IP, IP_TOS, 0},
+                          {IPPROTO_IP, IP_TTL, 64},
+                          {IPPROTO_IP, IP_RECVERR, 0},
+                          {IPPROTO_IP, IP_MTU_DISCOVER, 1},
+                          {IPPROTO_IPV6, IPV6_V6ONLY, 0},
+                          {IPPROTO_IPV6, IPV6_RECVERR, 0},
+                          {IPPROTO_IPV6, IPV6_TCLASS, 0},
+                          {IPPROTO_TCP, TCP_NODELAY, 0},
+                          {IPPROTO_TCP, TCP_CORK, 0},
+                          {IPPROTO_TCP, TCP_QUICKACK, 1},
+                          {IPPROTO_TCP, TCP_KEEPIDLE, 7200},
+                          {IPPROTO_TCP, TCP_KEEPINTVL, 75},
+                          {IPPROTO_TCP, TCP_KEEPCNT, 9},
+                          {IPPROTO_TCP, TCP_USER_TIMEOUT, 0},
+                          {IPPROTO_TCP, TCP_MAXSEG, 32'768},
+                          {IPPROTO_TCP, TCP_DEFER_ACCEPT, 0},
+                          {IPPROTO_IP, IP_MULTICAST_ALL, 1},
+                          {IPPROTO_IPV6, IPV6_MULTICAST_ALL, 1},
+                          {IPPROTO_IPV6, IPV6_MULTICAST_HOPS, 1},
+                          {IPPROTO_IPV6, IPV6_UNICAST_HOPS, 64},
+                          {IPPROTO_IPV6, IPV6_MTU_DISCOVER, 1}};
 
 // These would change what a program receives. It may well ignore an error, so to turn one on fails the test.
 struct Lacking {

@@ -94,7 +94,13 @@ std::size_t Socket::MostInputBytes() const {
   const Pointer sender = peer_.lock();
   const std::optional senders = sender ? sender->BufferBytes(SO_SNDBUF) : std::nullopt;
   if (!is_tcp()) return (is_local() ? senders : BufferBytes(SO_RCVBUF)).value_or(kBufferBytes);
-  return senders.value_or(kTcpBufferBytes / 2) + BufferBytes(SO_RCVBUF).value_or(kTcpBufferBytes / 2);
+  const std::size_t both = senders.value_or(kTcpBufferBytes / 2) + BufferBytes(SO_RCVBUF).value_or(kTcpBufferBytes / 2);
+  return std::max(both, offered_bytes_);
+}
+
+void Socket::OfferWindow() {
+  constexpr std::size_t kFirstWindowBytes = 64 << 10;
+  offered_bytes_ = std::min(kFirstWindowBytes, BufferBytes(SO_RCVBUF).value_or(kFirstWindowBytes));
 }
 
 void Socket::Deliver(std::string bytes, Envelope envelope) {

@@ -73,6 +73,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // Its SO_SNDBUF or SO_RCVBUF, if that was set.
   std::optional<std::size_t> BufferBytes(int option) const;
   std::size_t MostInputBytes() const;
+  void OfferWindow();  // TCP does so as it connects, and a smaller SO_RCVBUF does not take that back.
   bool is_full() const { return input_bytes_ >= MostInputBytes() || input_.size() >= kMostPackets; }
   bool AbortsOnClose() const;  // It is to linger for no time.
 
@@ -112,6 +113,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
 
   std::deque<Packet> input_;
   std::size_t input_bytes_ = 0;
+  std::size_t offered_bytes_ = 0;
   WakeupCounts wakeups_;
 };
 
