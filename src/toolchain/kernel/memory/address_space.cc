@@ -246,7 +246,8 @@ std::uint64_t AddressSpace::Reach(Address address, std::uint64_t size, int acces
 
 std::uint64_t AddressSpace::MappedBytesBetween(Address begin, Address end) const {
   std::uint64_t bytes = 0;
-  for (auto entry = regions_.lower_bound(end); entry != regions_.begin() && (--entry)->second.end > begin;)
+  for (auto entry = std::reverse_iterator(regions_.lower_bound(end));
+       entry != regions_.rend() && entry->second.end > begin; ++entry)
     bytes += std::min(entry->second.end, end) - std::max(entry->first, begin);
   return bytes;
 }
