@@ -77,7 +77,7 @@ class Crowd:
         self._addresses = [node["address"] for node in cluster.nodes()]
         self._users = [ClusterClient(cluster.new_folder(), cluster.dir / "users" / name) for name in jobs.USERS]
 
-    def _timed(self, kind: str, act: Callable[[], object]) -> None:
+    def timed(self, kind: str, act: Callable[[], object]) -> None:
         began, error = time.time(), ""
         try:
             act()
@@ -85,7 +85,7 @@ class Crowd:
             error = str(failure) or repr(failure)
         self.requests.append(Request(kind, began, time.time() - began, error))
 
-    def _tine(self, number: int, *words: object) -> str:
+    def tine(self, number: int, *words: object) -> str:
         command, env = [str(word) for word in (build.TINE, *words)], self._users[number % len(self._users)].env
         done = subprocess.run(command, env=env, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=PATIENCE_S)
         if done.returncode != 0:
@@ -102,10 +102,10 @@ class Crowd:
 
         def one(number: int) -> None:
             variant = random.randrange(VARIANTS)
-            self.runs[self._tine(number, "submit", "--name", f"job{number}", *variants[variant]).strip()] = variant
+            self.runs[self.tine(number, "submit", "--name", f"job{number}", *variants[variant]).strip()] = variant
 
         with concurrent.futures.ThreadPoolExecutor(at_once) as pool:
-            list(pool.map(lambda number: self._timed("submit", lambda: one(number)), range(count)))
+            list(pool.map(lambda number: self.timed("submit", lambda: one(number)), range(count)))
 
     def _page(self, number: int) -> None:
         if (status := get_page(self._users[number % len(self._users)], random.choice(self._addresses), "/api/night/1d")[0]) != 200:
@@ -114,24 +114,30 @@ class Crowd:
     def poll(self, number: int, done: threading.Event) -> None:
         """A third each use `ls`, `tests` and the page, which they ask of any node, up or down."""
         acts: dict[str, Callable[[], object]] = {
-            "ls": lambda: self._tine(number, "ls"),
-            "tests": lambda: self._tine(number, "tests", random.choice(list(self.runs))),
+            "ls": lambda: self.tine(number, "ls"),
+            "tests": lambda: self.tine(number, "tests", random.choice(list(self.runs))),
             "page": lambda: self._page(number),
         }
         kind, pause_s = list(acts)[number % 3], random.uniform(0, POLL_PERIOD_S)
         while not done.wait(pause_s):
             start = time.monotonic()
-            self._timed(kind, acts[kind])
+            self.timed(kind, acts[kind])
             pause_s = max(0, start + POLL_PERIOD_S - time.monotonic())
 
-    def run_urgent_jobs(self, done: threading.Event) -> None:
-        def one(number: int) -> None:
-            if (text := self._tine(number, "run", "--priority", 999, self._program, "--", number, 0, 0)) != f"{number:x}\n":
-                sys.exit(f"urgent job {number} gave the wrong answer {text!r}")
+    def tiny_job(self, number: int) -> list[object]:
+        return [self._program, "--", number, 0, 0]
 
+    def check_tiny_job(self, number: int, text: str) -> None:
+        if text != f"{number:x}\n":
+            sys.exit(f"tiny job {number} gave the wrong answer {text!r}")
+
+    def run_urgent_job(self, number: int) -> None:
+        self.check_tiny_job(number, self.tine(number, "run", "--priority", 999, *self.tiny_job(number)))
+
+    def run_urgent_jobs(self, done: threading.Event) -> None:
         with concurrent.futures.ThreadPoolExecutor(PATIENCE_S) as pool:
             numbers = itertools.takewhile(lambda _: not done.wait(URGENT_PERIOD_S), itertools.count())
-            list(pool.map(lambda number: self._timed("urgent", lambda: one(number)), numbers))
+            list(pool.map(lambda number: self.timed("urgent", lambda: self.run_urgent_job(number)), numbers))
 
     def watch(self) -> None:
         """Until every job has ended. Waits are the median and the 99th percentile of the requests that ended since the last line."""
