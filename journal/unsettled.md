@@ -19,7 +19,7 @@ An open bug has a test that is expected to fail. These have none, so they are no
 |---|---|---|
 | A task that fits a fresh node ran over 70 times as long on a used one | [H861](bugs/H861-a-share-includes-the-node-s-own-memory.md) | It shows only as time, within a few mebibytes of the bound. The node could trim its heap first |
 | `peak_memory_bytes` can pass `--memory` | [H863](bugs/H863-the-peak-counts-what-is-set-aside.md) | It came in one of 20 turns, and its cause is inferred |
-| Under Verilator 5.006, a split table of modules takes away the gain of skipping, with no note | [skipping.md](skipping.md) | A measure of the gain. A model that was built with `--output-split-cfuncs 15`, as one file, still had skipping on |
+| Under Verilator 5.006, a split table of modules takes away the gain of skipping, with no note | [skipping.md](skipping.md) | A sign other than time. In one run each on a busy host, an idle model took 0.20 s of processor time, 0.59 s with `--output-split-cfuncs 15`, and 0.40 s so split with no skipping. Its ticks did not show that |
 | A parent fails if it looks below a scratch name that one child left as a folder, and the next as a file | [A19](bugs/A19-a-join-drops-names-and-pipes.md) | It was seen once. Small programs with `access`, `stat` and `open` did not repeat it |
 | Of 900 submissions on three cores, 338 were refused. With etcd 7 s late, one was silent for 300 s | [H186](bugs/H186-a-slow-etcd-counts-as-away.md) | That overload has not been run again |
 | A job that fits alone can be aborted for others' holes in the heap, and a takeover with a large log may pass `--memory` | [H2502](bugs/H2502-a-new-lead-passes-its-memory-with-a-large-log.md), [H963](bugs/H963-a-job-is-blamed-for-the-holes-of-others.md) | A heap with such holes, made at will. The takeover was never tried |
