@@ -7,6 +7,7 @@
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/computation_tests.h"
+#include "cluster/node/progress_caretaker.h"
 #include "cluster/node/room.h"
 #include "cluster/node/task_services.h"
 #include "execute/task/test_list.h"
@@ -99,10 +100,13 @@ Computation::Computation(const Catalog& catalog, const RunEntry& entry, std::uni
 Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
                                                         bool head_start, Hooks hooks, const AwaitTurn& await_turn,
                                                         const std::stop_token& stop) {
+  std::jthread caretaker = LookAfterProgress(catalog, hooks.entry);
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, hooks.log, stop));
   if (entry.progress) AwaitProgress(catalog, *entry.progress, hooks, stop);
   TRY(await_turn(stop));
+  caretaker = {};
+  const std::optional<ProgressPlace> progress = hooks.entry.read().progress;
   RunTicket ticket = TicketFor(entry, head_start);
   const JobSpec job = TRY(FetchJob(catalog, entry, stop));
   ticket.job = job;
@@ -120,7 +124,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   run->RestoreCancelled(log->ListCancelledTests());
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(log), std::move(run), std::move(hooks)));
-  if (entry.progress) TRY(computation->TakeOver(*entry.progress, stop));
+  if (progress) TRY(computation->TakeOver(*progress, stop));
   return computation;
 }
 
@@ -132,8 +136,8 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
   // The last lead may have been lost before it had recorded these.
   ViewsOfTests parting;
   if (entry.spec.test_count > 0 && entry.level >= kLevelOfCommands) {
-    parting = LookAtTestsOn(catalog.peers, entry.id, WithSelf(run->Workers(), catalog), std::nullopt,
-                            RunningTests::PartingLook(run->progress().running));
+    parting = RunningTests::Part(std::bind_front(LookAtTestsOn, std::ref(catalog.peers), entry.id),
+                                 WithSelf(run->Workers(), catalog), run->progress().running, entry.level, stop);
   }
   run->Halt();
   std::unique_ptr<LeadLog> opened =
@@ -300,7 +304,6 @@ void Computation::PrepareForAbort(const std::stop_token& stop) {
   const TimeLimit limit(LastReport::kPatience, stop);
   Errand errand(catalog_.peers, limit.token());
   std::vector<NodeId> nodes = WithSelf(run_->Workers(), catalog_);
-  std::vector<NodeId> answering;
   for (bool is_first = true; is_first || (!nodes.empty() && Sleep(LastReport::kPollInterval, limit.token()));
        is_first = false) {
     const std::vector<NodeId> asked = std::exchange(nodes, {});
@@ -308,12 +311,16 @@ void Computation::PrepareForAbort(const std::stop_token& stop) {
     const MutexLock lock(forked_mutex_);
     for (std::size_t i = 0; i < asked.size(); ++i) {
       if (!reports[i]) continue;
-      if (is_first) answering.push_back(asked[i]);
       if (reports[i]->has_uncommitted) nodes.push_back(asked[i]);
       for (const auto& [task, count] : reports[i]->forked) forked_[task] = std::max(forked_[task], count);
     }
   }
-  if (entry().level >= kLevelOfCommands && !stop.stop_requested()) tests_.TakePartingLooks(answering);
+  PartFromTests(stop);
+}
+
+void Computation::PartFromTests(const std::stop_token& stop) {
+  if (entry().level < kLevelOfCommands || stop.stop_requested()) return;
+  tests_.TakePartingLooks(WithSelf(run_->Workers(), catalog_), stop);
 }
 
 Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
@@ -332,8 +339,8 @@ Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, 
 Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
   ReleaseResults();
   Salvage salvage = run_->Gather(stop);
-  TRY(tests_.AddTo(salvage));
-  if (std::ranges::any_of(salvage.ended, [](const Salvage::Child& child) { return !child.files.empty(); })) {
+  const auto has_files = [](const Salvage::Child& child) { return !child.files.empty(); };
+  if (std::ranges::any_of(salvage.ended, has_files) || tests_.has_whole_files()) {
     salvage.packed = CollectPacks(/*flush=*/true, TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   }
   StopSaving();  // So that nothing else writes through the builder's sink.
@@ -341,6 +348,7 @@ Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_b
   published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();
+  TRY(tests_.AddTo(salvage, {.sink = hold_}));
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
   const auto is_saved = [saved = progress_.saved_children()](std::uint32_t child) {
     return boost::icl::contains(saved, child);
@@ -403,7 +411,9 @@ Result<TestReply> Computation::ServeOnceSaved(const TestRequest& request) {
     return Fail(ErrorKind::kUnavailable, "too few nodes are up and have room to save more of the test's text");
   };
   TestReply reply = TRY(tests_.Serve(request, save));
-  if (reply.has_ended) TRY(AwaitSavedTest(request.number, After(kPatienceToShow)));
+  // A cancel does nothing either if this node has just ceased to lead the run.
+  const bool tells_of_end = request.kind == TestRequest::Kind::kCancel ? !reply.is_cancelled : reply.has_ended;
+  if (tells_of_end) TRY(AwaitSavedTest(request.number, After(kPatienceToShow)));
   return reply;
 }
 
