@@ -14,6 +14,17 @@ for (1 .. 8) { fork or do { for (1 .. 5e6) {} exit } }
 1 while wait > 0;
 """
 
+PRINTS_AND_HANGS = r"""#include <cstdio>
+#include <cstdlib>
+#include <random>
+int main(int count, char** words) {
+  if (count == 1) return 0;
+  std::mt19937_64 random(std::atoi(words[1]));
+  for (int line = 0; line < 320'000; ++line) std::printf("%016lx\n", random());
+  std::fflush(stdout);
+  for (volatile bool hangs = true; hangs;) continue;
+}"""
+
 # As SystemC makes its threads' stacks: mmap, and mprotect for a guard page.
 STACKS = "for (1 .. 30000) { $stack = syscall(9, 0, 65536, 3, 34, -1, 0); syscall(10, $stack, 4096, 0) == 0 or die }"
 
@@ -24,8 +35,9 @@ def promise_no_abort(outcome, cause):
 
 @pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3301: each cancelled test's last text stays in the lead's memory")
 def test_hung_tests_can_be_cancelled_one_by_one(tine, compile_program, tmp_path):
-    hung = {f"hung{number:02}": ["flood=5", f"spin={1 << 60}"] for number in range(16)}
-    run = tine.submit("--slots", 1, "--memory", "64M", "--tests", write_list(tmp_path, hung | {"sound": []}), compile_program(SUBJECT))
+    hung = {f"hung{number:02}": [str(number)] for number in range(30)}
+    tests = write_list(tmp_path, hung | {"sound": []})
+    run = tine.submit("--slots", 1, "--memory", "64M", "--tests", tests, compile_program(PRINTS_AND_HANGS))
     try:
         for name in hung:
             wait_until(lambda: verdicts(tine, run).get(name, "waiting") != "waiting", f"{name} has its turn")

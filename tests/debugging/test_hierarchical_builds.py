@@ -87,7 +87,7 @@ def test_a_blocks_traced_wire_has_a_waveform(tine):
     design = """
     module core(input clk, input [7:0] stride, output logic [7:0] pc); /*verilator hier_block*/
       wire [7:0] ahead = pc + stride;
-      always @(posedge clk) pc <= ahead;
+      always @(posedge clk) pc <= pc + 3 * stride;
     endmodule
     module tb(input clk, input [7:0] stride, output [7:0] pc); core first(.*); endmodule
     """
