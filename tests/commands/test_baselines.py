@@ -59,7 +59,8 @@ def run_bench(tine, compile_program, tmp_path):
 
 
 @pytest.mark.parametrize("baseline", [[], ["--baseline", "monday"]])
-@pytest.mark.parametrize(("tops", "cwd"), [(("monday", "merge"), "{top}"), (("2027-01-08", "2027-01-09"), "."), (("old", "new"), "{top}/{bench}")])
+@pytest.mark.parametrize(
+    ("tops", "cwd"), [(("monday", "merge"), "{top}"), (("2027-01-08", "2027-01-09"), "."), (("old", "new"), "{top}/{bench}")])
 def test_two_benches_of_one_name_are_two_jobs_in_each_nights_folder(tops, cwd, baseline, run_bench, tmp_path):
     def run(top, bench, lines, *flags):
         if "bench" in cwd:
@@ -103,6 +104,7 @@ def test_a_colleagues_later_run_in_a_night_is_no_baseline(start_cluster, run):
     assert pwd.getpwuid(os.geteuid()).pw_name != "nightly"
     nightly, boris, chen = (add_user(cluster, name, "cpu") for name in ("nightly", "boris", "chen"))
     assert [run(lines, "--night", "monday", tine=user).code for user, lines in ((nightly, []), (boris, [NEW]))] == [0, 1]
+    assert [run(lines, *GATE, tine=boris).code for lines in ([NEW, OLD], [NEW, OLD], [NEW], [], [NEW])] == [1, 1, 0, 0, 1]
     assert [run([NEW], "--baseline", "monday", *GATE, tine=user).code for user in (nightly, chen, boris)] == [1, 1, 0]
 
 

@@ -131,10 +131,17 @@ def test_a_bench_does_not_pass_without_a_file_that_a_plain_run_finds(tine, folde
     assert booted.code == 1 and "it tried to read data/b.hex" in booted.stderr, booted
 
 
-@pytest.mark.xfail(strict=True, reason="W3110: a job knows only the names near its list, and only an open counts")
-def test_a_bench_does_not_pass_without_a_file_that_it_only_looked_for(tine, folder, compile_program):
+@pytest.mark.parametrize("then, code", [("", 1), ('std::fopen("a.hex", "w");', 0)])
+def test_a_file_that_a_bench_only_looks_for_counts_unless_it_makes_it(tine, folder, compile_program, then, code):
     (folder / "a.hex").write_text("00")
-    program = compile_program('#include <unistd.h>\nint main() { return access("a.hex", R_OK) == 0; }')
+    program = compile_program(f'#include <cstdio>\n#include <filesystem>\nint main() {{ (void)std::filesystem::exists("a.hex"); {then} }}')
+    assert tine.run("--tests", write_list(folder, {"t": {}}), program).code == code
+
+
+@pytest.mark.xfail(strict=True, reason="W3110: a job knows only the names near its list")
+def test_a_bench_does_not_pass_without_a_file_outside_the_lists_folder(tine, folder, compile_program):
+    (folder.parent / "a.hex").write_text("00")
+    program = compile_program('#include <cstdio>\nint main() { return std::fopen("../a.hex", "r") != nullptr; }')
     assert tine.run("--tests", write_list(folder, {"t": {}}), program).code == 1
 
 
@@ -143,6 +150,9 @@ def test_a_bench_does_not_pass_without_a_file_that_it_only_looked_for(tine, fold
                                         ("a.tcl", "$::env(SUITE)")])
 def test_a_variable_that_a_script_reads_and_only_the_shell_has_is_named(tine, folder, name, text):
     (folder / name).write_text(text + "\n$HOME $UNSET\n")
+    (folder.parent / "tools").mkdir()
+    (folder.parent / "tools/other.sh").write_text("$UNREAD")
+    (folder / "linked").symlink_to("../tools")
     listed = write_list(folder, {"t": {}}, image=str(shell_image()), command="true")
     shell = {"SUITE": "floating", "UNREAD": "1"}
     assert re.findall(r"(\S+) reads the variable (\w+)", tine.run("--tests", listed, env=shell).stderr) == [(name, "SUITE")]

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,12 +30,13 @@ struct CommandSpec {
   std::vector<std::string> arguments;    // If the first has no slash, it is looked for on the environment's PATH.
   std::vector<std::string> environment;  // Each is NAME=VALUE. The kernel adds none.
   std::string folder;                    // Where it starts: an absolute path, which is made if no image has it.
-  std::uint64_t seed = 0;                // For the threads' slices, and the time at which the clock starts.
+  std::uint64_t seed = 0;                // For the threads' slices, the clock's start and the entropy.
   std::uint64_t cpus = 1;                // From 1 to abi::command::kMostCpus.
   std::optional<std::uint64_t> max_ticks;
   // Of the files under `folder` that it made or changed, only those are delivered whose names there match one of these,
   // by MatchesGlob. Without a list, all are.
   std::optional<std::vector<std::string>> outputs;
+  std::vector<std::string> named_files;  // Globs. See LinkedFolders.
 
   // It is stopped, as kTimedOut, when it has used that much processor time.
   std::optional<std::chrono::nanoseconds> timeout;
@@ -73,6 +75,7 @@ struct CommandOutcome {
   // Warnings that name the files that it looked for last, and never found. They are worth showing only if the test
   // fails, which the caller may decide by its text.
   std::vector<std::string> missing_files;
+  std::map<std::string, std::uint16_t> modes;  // Of outputs. Only with abi::command::kTellsOfTree, and not for a step.
   std::vector<Objection> objections;
   std::string passed_names;  // With abi::command::kPassesFilesOn: encoded abi::PassedNames.
   std::uint64_t calls = 0;   // Log this for kTimedOut.
@@ -113,7 +116,7 @@ class CommandHost {
   // For CommandSpec::images[image]. See ImageMemory::Reader.
   virtual Result<> ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) = 0;
 
-  // Called once. All that the command draws, by getrandom, /dev/urandom or `rdrand`, is made from this.
+  // Called once. Kernels up to 0.7.0 make the command's entropy from this, and later ones from its seed.
   virtual std::array<std::uint8_t, 32> DrawEntropy() = 0;
 
   // In the order of writing, and cut into the same pieces on every run. There is no limit but the caller's.

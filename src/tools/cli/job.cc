@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "base/process.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "cluster/catalog/job_parts.h"
@@ -27,6 +28,7 @@
 #include "tools/cli/open_service.h"
 #include "tools/cli/provenance.h"
 #include "tools/client/local_world.h"
+#include "tools/image/host_tree.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -95,10 +97,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto live_files = TRY(ParseLiveFiles(flags.live));
   std::optional<ListFile> list;
   if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
-  if (list && list->HasCommands()) TRY(saved_runs.CheckRunsCommands());
-  if (const Result<> can = flags.most_failures > 0 ? saved_runs.CheckRunsCommands() : Result<>(); !can) {
-    return Fail(can.error().kind, "--max-failures needs the level that commands do: {}", can.error().message);
-  }
+  // It brings this release's kernel.
+  if (list && list->HasCommands()) TRY(saved_runs.CheckHasLevel(kLevelOfFindings, "a list with commands or steps"));
+  if (flags.most_failures > 0) TRY(saved_runs.CheckHasLevel(kLevelOfCommands, "--max-failures"));
   Job job;
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
   if (list) std::ranges::transform(list->sources, std::back_inserter(job.source_paths_), &ListFile::Source::path);
@@ -139,7 +140,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (list) TRY(job.AddTests(*std::move(list), flags, saved_runs));
   spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
-  spec.provenance = ProvenanceOf(flags, job.source_paths_);
+  spec.provenance = ProvenanceOf(flags, job.source_paths_, job.piped_files_);
+  if (job.images_ && !job.private_file_) job.private_file_ = job.images_->private_file();
+  if (job.private_file_) spec.groups.emplace();
   spec.is_gate = flags.is_gate;
   if (flags.name.empty()) spec.place = PlaceOfJob(flags.program, flags.tests.value_or(""));
   spec.baseline = TRY(baseline.ChooseFor(saved_runs, spec));
@@ -178,7 +181,15 @@ Result<RunId> Job::Submit(RunService& service) {
 
 Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
   source_paths_.push_back(path);
-  return user_files_.Add(path);
+  const FileRef file = TRY(user_files_.Add(path));
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    piped_files_.push_back(file);
+  } else if (!private_file_ && status.st_nlink > 0 && file.size > 0 && IsOwnersOnly(status) &&
+             !path.native().starts_with(SupportFile("").native())) {
+    private_file_ = path;  // Neither a packed folder, which has no name, nor a file of Tine's own.
+  }
+  return file;
 }
 
 Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
@@ -221,6 +232,9 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   }
   TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this),
                                   images_.emplace(flags.destinations)));
+  for (const auto& [name, path] : list.commands ? TRY(ListInputs(flags.inputs)) : NamedPaths()) {
+    if (const std::optional<FileTraits> traits = TraitsOf(path)) list.commands->input_traits[name] = *traits;
+  }
   spec_.test_count = list.tests.size();
   AddWaivers(file, rules_version_, list);
   spec_.has_waivers = !file.waivers.empty();

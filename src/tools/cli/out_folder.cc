@@ -10,11 +10,13 @@
 #include "data/store/memory_blobs.h"
 #include "execute/task/coverage_sum.h"
 #include "execute/task/test_list.h"
+#include "runs/run/given_log.h"
 #include "tools/cli/folder_coverage.h"
 #include "tools/cli/provenance.h"
 #include "tools/cli/receipt.h"
 #include "tools/cli/user_file.h"
 #include "tools/client/local_file.h"
+#include "tools/image/host_tree.h"
 #include "tools/report/outcome_text.h"
 
 namespace tine {
@@ -49,6 +51,18 @@ Hash JobHashOf(const RunSpec& spec, const JobSpec& job) {
 // A test's folder, or a file that is in none.
 std::string_view PlaceOf(std::string_view name) { return name.substr(0, name.find('/')); }
 
+// All that the run's root read from its stdin.
+Result<FileRef> StdinOf(const Manifest& manifest, BlobSource& blobs) {
+  const GivenLog log = TRY(GivenLog::Load(blobs, manifest.input_log));
+  HashingSink sink;
+  FileWriter read(sink);
+  for (GivenLog::Chain chain = log.ChainOf(TaskId::Root()); const std::optional<LogEntry> entry = chain.Next();) {
+    if (entry->request.kind == LogRequest::Kind::kReadStdin && entry->value.bytes)
+      TRY(read.Append(*entry->value.bytes));
+  }
+  return std::move(read).Finish();
+}
+
 bool IsSum(const Output& output) { return output.name == kCoverageSumName; }
 
 // One delivery of one run.
@@ -80,8 +94,9 @@ class OutFolder {
     if (!own_.files.empty()) receipt_.deliveries.pop_back();
     bool has_replaced = false;
     receipt_.Forget([&](const Receipt::File& file) { return coming_.contains(file.name) && (has_replaced = true); });
+    const bool has_times = NoteTimesOfLongFiles();
     if (!own_.files.empty()) receipt_.deliveries.push_back(std::move(own_));
-    if (has_replaced) SaveReceipt();
+    if (has_replaced || has_times) SaveReceipt();
     if (needs_sum_) TRY(WriteSum());
     if (has_removed_sum_ && !HasSum()) {
       console_.Say(fmt::format("tine: removed {}, which was the sum of earlier tests",
@@ -111,6 +126,18 @@ class OutFolder {
     RemoveDraftsOf(paths);
   }
 
+  bool NoteTimesOfLongFiles() {
+    constexpr std::uint64_t kLeastBytes = 1 << 20;
+    bool has_any = false;
+    for (Receipt::File& file : own_.files) {
+      struct stat status{};
+      if (file.contents.size < kLeastBytes || lstat((folder_ / file.name).c_str(), &status) != 0) continue;
+      file.time_ns = TimeOf(status);
+      has_any = true;
+    }
+    return has_any;
+  }
+
   void SaveReceipt() {
     if (const Result<> saved = lock_ ? lock_->Save(receipt_) : Result<>(); !saved) WarnOfNoReceipt(saved.error());
   }
@@ -129,7 +156,7 @@ class OutFolder {
     }
     for (const Output& output : outputs) {
       const bool is_summed = may_have_coverage && !not_summed.contains(PlaceOf(output.name));
-      own_.files.push_back({output.SavedName(), TRY(output.SavedContents(blobs)), is_summed});
+      own_.files.push_back({output.SavedName(), TRY(output.SavedContents(blobs)), is_summed, output.mode.has_value()});
       coming_.insert(own_.files.back().name);
     }
     return {};
@@ -139,6 +166,8 @@ class OutFolder {
     const TestList list = job_.tests ? TRY(ReadTestList(manifest_.spec.job, blobs)) : TestList();
     for (const ListedTest& test : list.tests) own_places_.insert(test.name);
     if (job_.tests) own_places_.insert(kCoverageSumName);
+    // Results can be fetched even if the log has been lost.
+    if (const auto read = manifest_.spec.attended ? StdinOf(manifest_, blobs) : FileRef()) stdin_ = *read;
     for (Receipt::Delivery& earlier : receipt_.deliveries) TRY(RemoveStaleFiles(earlier));
     if (job_.tests) TRY(PlanSum(outputs));
     receipt_.Forget([](const Receipt::File& file) { return file.name.empty(); });
@@ -179,7 +208,9 @@ class OutFolder {
     const Fate fate_elsewhere = FateOf(earlier);
     std::size_t removed = 0;
     for (Receipt::File& file : earlier.files) {
-      if (!IsLacking(file.name)) continue;
+      // It may be read-only.
+      if (file.has_own_mode && coming_.contains(file.name)) TRY(RemoveIfTines(file));
+      if (file.name.empty() || !IsLacking(file.name)) continue;
       const Fate fate = own_places_.contains(std::string(PlaceOf(file.name))) ? Fate::kRemoved : fate_elsewhere;
       if (fate == Fate::kMentioned) to_mention_.insert(folder_ / file.name);
       if (fate != Fate::kRemoved) continue;
@@ -199,7 +230,8 @@ class OutFolder {
     file.is_summed = false;
     const fs::path path = folder_ / file.name;
     // The user may have moved a file or its folder to keep it, and left a link.
-    if (HasLink(file.name) || IsSource(manifest_.spec.provenance, path)) return false;
+    if (HasLink(file.name) || IsSource(manifest_.spec.provenance, path, file.contents)) return false;
+    if (stdin_.size > 0 && file.contents == stdin_) return false;
     fs::path name = std::exchange(file.name, {});
     if (const Result<LocalFile> local = LocalFile::Open(path); !local || local->ref() != file.contents) return false;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) {
@@ -265,6 +297,7 @@ class OutFolder {
   std::unordered_set<std::string> own_places_;  // Where no other run's file may stay.
   std::optional<ReceiptLock> lock_;
   Receipt receipt_;
+  FileRef stdin_;
   std::set<fs::path> to_mention_;
   bool has_removed_sum_ = false;
   bool needs_sum_ = false;

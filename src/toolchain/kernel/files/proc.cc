@@ -9,6 +9,7 @@
 #include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/machine.h"
 #include "toolchain/kernel/process/stopwatch.h"
+#include "toolchain/kernel/sockets/network.h"
 
 namespace tine::kernel {
 namespace {
@@ -83,6 +84,7 @@ void AddProc() {
   AddText(proc, "loadavg", "0.00 0.00 0.00 1/1 100\n");
   AddText(proc, "version", Text("Linux version ", kLinuxRelease, " #1 SMP\n"));
   AddText(proc, "filesystems", "nodev\ttmpfs\nnodev\tproc\nnodev\tdevpts\n");
+  AddNetworkFiles(proc);
   AddLink(proc, "mounts", "self/mounts");
   Inode& kernel = *AddFolder(*AddFolder(proc, "sys"), "kernel");
   AddText(kernel, "hostname", Text(kHostName, "\n"));
@@ -96,6 +98,9 @@ void AddUnlessPresent(Inode& folder, const std::string& name, std::string_view t
   const InodePointer file = Inode::Make(S_IFREG | 0644);
   std::ignore = file->contents.Write(0, text);
   folder.Add(name, file);
+  // Each step makes it afresh, so it is passed on only if the test changes it.
+  file->contents.ForgetChanges();
+  file->is_new = folder.is_new = false;
 }
 
 }  // namespace
@@ -112,6 +117,7 @@ void AddMachineFiles() {
   for (const char* path : {"/tmp", "/var/tmp", "/dev/shm"}) {
     if (const Result<InodePointer> folder = MakeFolders(path)) (*folder)->mode = S_IFDIR | 01777;
   }
+  RootFolder()->Find("dev")->is_new = false;
   if (const Result<InodePointer> etc = MakeFolders("/etc")) {
     AddUnlessPresent(**etc, "passwd",
                      Text("root:x:0:0::/root:/bin/sh\ntine:x:", kUserId, ":", kUserId, "::/tmp:/bin/sh\n"));

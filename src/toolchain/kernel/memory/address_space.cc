@@ -26,8 +26,8 @@ bool Continues(const std::pair<const Address, Region>& first, const std::pair<co
   const Region& b = second.second;
   return a.end == second.first && a.protection == b.protection && a.is_shared == b.is_shared &&
          a.may_write == b.may_write && (!a.file || a.was_writable == b.was_writable) &&
-         a.is_past_end == b.is_past_end && a.file == b.file && a.host_file == b.host_file &&
-         (!a.file || a.offset + (a.end - first.first) == b.offset);
+         a.is_past_end == b.is_past_end && a.is_forked == b.is_forked && a.file == b.file &&
+         a.host_file == b.host_file && (!a.file || a.offset + (a.end - first.first) == b.offset);
 }
 
 // The host moves only what is one mapping to it, and may not have merged what we have.
@@ -57,7 +57,9 @@ AddressSpace::AddressSpace(const AddressSpace& parent)
       break_end(parent.break_end),
       stack_bottom(parent.stack_bottom),
       hidden_flags(parent.hidden_flags),
+      forbids_dump(parent.forbids_dump),
       regions_(parent.regions_),
+      spans_(parent.spans_),
       opened_code_(parent.opened_code_),
       has_code_changed_(parent.has_code_changed_),
       seen_code_writes_(parent.seen_code_writes_) {}
@@ -76,6 +78,8 @@ void AddressSpace::Map(Address begin, Region region) {
       region.end = begin + place.size;
       Map(region.end, std::move(rest));
     }
+    if (region.file->mappings.expired()) region.file->mappings = region.mapping = std::make_shared<char>();
+    region.mapping = region.file->mappings.lock();
     region.is_past_end = place.size == 0;
     region.host_file = place.file;
     region.host_start = place.offset - region.offset;
@@ -119,6 +123,19 @@ void AddressSpace::Discard(Address begin, Address end) {
   MustSucceed(HostCall(SYS_madvise, begin, end - begin, MADV_DONTNEED), "free memory");
 }
 
+void AddressSpace::SetForked(Address begin, Address end, bool is_forked) {
+  const auto first = Split(begin);
+  std::for_each(first, Split(end), [&](auto& entry) { entry.second.is_forked = is_forked; });
+  has_unforked |= !is_forked;
+  MergeAround(begin, end);
+}
+
+void AddressSpace::DropUnforked() {
+  for (const auto& [begin, region] : std::map(regions_)) {
+    if (!region.is_forked) Unmap(begin, region.end);
+  }
+}
+
 void AddressSpace::Move(Address from, std::uint64_t size, Address to) {
   Region region = From(from);
   region.end = to + size;
@@ -135,6 +152,7 @@ void AddressSpace::Clear() {
   opened_code_ = {};
   Unmap(0, kUserEnd);
   hidden_flags.clear();
+  forbids_dump = false;
   stack_bottom = kStackTop;
   has_code_changed_ = true;
 }
@@ -196,11 +214,11 @@ bool AddressSpace::IsMapped(Address begin, Address end) const {
 }
 
 Result<Address> AddressSpace::FindRoom(std::uint64_t size, Address bottom, Address top) const {
-  for (auto entry = regions_.lower_bound(top); entry != regions_.begin();) {
-    --entry;
-    if (entry->second.end + size <= top) break;
+  for (auto span = spans_.ends().lower_bound(top); span != spans_.ends().begin();) {
+    const auto [begin, end] = *--span;
+    if (end + size <= top) break;
     // The stack may grow, and has a gap below it.
-    top = entry->second.end == kStackTop ? kStackTop - 2 * kMostStackBytes : std::min(top, entry->first);
+    top = std::min({top, begin, begin < kStackTop && end >= kStackTop ? kStackTop - 2 * kMostStackBytes : top});
   }
   if (top < bottom + size) return Error(ENOMEM);
   return top - size;
@@ -216,9 +234,11 @@ std::uint64_t AddressSpace::Reach(Address address, std::uint64_t size, int acces
   return size;
 }
 
-std::uint64_t AddressSpace::MappedBytes() const {
+std::uint64_t AddressSpace::MappedBytes(bool only_data) const {
   std::uint64_t bytes = 0;
-  for (const auto& [begin, region] : regions_) bytes += region.end - begin;
+  for (const auto& [begin, region] : regions_) {
+    if (!only_data || (!region.is_shared && (region.protection & PROT_WRITE) != 0)) bytes += region.end - begin;
+  }
   return bytes;
 }
 
@@ -279,6 +299,7 @@ void AddressSpace::Forget(Address begin, Address end) {
   const auto last = Split(end);
   has_code_changed_ |= std::any_of(first, last, [](const auto& entry) { return entry.second.has_run; });
   regions_.erase(first, last);
+  spans_.Fill(begin, end);
 }
 
 void AddressSpace::Insert(Address begin, Region region) {
@@ -286,6 +307,7 @@ void AddressSpace::Insert(Address begin, Region region) {
   region.has_run = false;
   region.was_writable |= (region.protection & PROT_WRITE) != 0;
   regions_.emplace(begin, std::move(region));
+  spans_.Add(begin, end);
   MergeAround(begin, end);
 }
 

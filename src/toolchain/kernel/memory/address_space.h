@@ -28,8 +28,9 @@ struct Region {
   int protection = PROT_NONE;
   bool is_shared = false;
   bool may_write = true;      // False for a shared mapping of a file that was opened only to be read.
-  bool is_past_end = false;   // Of an image's file. Any access raises SIGBUS.
+  bool is_past_end = false;   // Of its file. Any access raises SIGBUS.
   bool was_writable = false;  // So it may differ from its file.
+  bool is_forked = true;      // False after MADV_DONTFORK.
   bool has_run = false;       // The code cache may have some of it.
   InodePointer file;          // Null for private zeros.
   std::uint64_t offset = 0;
@@ -37,7 +38,8 @@ struct Region {
   // image.
   int host_file = -1;
   std::uint64_t host_start = 0;
-  std::shared_ptr<void> writer;  // See Contents::NoteSharedWriter.
+  std::shared_ptr<void> mapping;  // See Inode::mappings.
+  std::shared_ptr<void> writer;   // See Contents::NoteSharedWriter.
 };
 
 // The memory of a process, or of those that share it after vfork. It is one process of the host's, and only that one
@@ -56,6 +58,9 @@ class AddressSpace {
   Result<> Protect(Address begin, Address end, int protection);
   // Private pages go back to zeros, or to their file's bytes.
   void Discard(Address begin, Address end);
+  // Whether a fork's child is to have those pages. The child calls the second.
+  void SetForked(Address begin, Address end, bool is_forked);
+  void DropUnforked();
   // From within one region, to where nothing is mapped.
   void Move(Address from, std::uint64_t size, Address to);
   // For exec, which does the first at once, and the second when it loads the next program.
@@ -76,7 +81,8 @@ class AddressSpace {
   Result<Address> FindRoom(std::uint64_t size, Address bottom = kUserBegin, Address top = kUserEnd) const;
   // How many of those bytes, from the first, allow that access.
   std::uint64_t Reach(Address address, std::uint64_t size, int access);
-  std::uint64_t MappedBytes() const;
+  // All of them; or only those that RLIMIT_DATA counts, with the stack's.
+  std::uint64_t MappedBytes(bool only_data = false) const;
   const std::map<Address, Region>& regions() const { return regions_; }
 
   // Before the instruction at `pc` is run: opens its part of a file's code, if it has not been.
@@ -97,6 +103,8 @@ class AddressSpace {
   // The flags of each interrupted thread, by the address of its signal's frame. Some are undefined, so memory never
   // holds them.
   std::map<Address, std::uint64_t> hidden_flags;
+  bool forbids_dump = false;
+  bool has_unforked = false;
   int turn = 0;          // The futex on which its process waits.
   int host_process = 0;  // See abi::command::Space.
 
@@ -111,6 +119,7 @@ class AddressSpace {
   void MergeAround(Address begin, Address end);
 
   std::map<Address, Region> regions_;
+  Holes spans_;  // The holes in free space: each run of regions that touch, so that FindRoom need not visit them all.
   OpenedCode opened_code_;
   bool has_code_changed_ = false;
   std::uint64_t seen_code_writes_ = 0;

@@ -1,6 +1,7 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/file.h"
+#include "toolchain/kernel/memory/file_mappings.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/simulators.h"
 
@@ -9,7 +10,7 @@ namespace {
 
 constexpr int kAllProtections = PROT_READ | PROT_WRITE | PROT_EXEC;
 // Fewer than Linux allows by default, so that the host's limit is seldom met first.
-constexpr std::size_t kMostRegions = 60'000;
+constexpr std::size_t kMostRegions = 63'000;
 // What is more than any host has is refused, as by Linux, unless the call says to reserve nothing.
 constexpr std::uint64_t kMostReservedBytes = 1024 * kGiB;
 
@@ -20,11 +21,46 @@ Result<Address> EndOfRange(Address begin, std::uint64_t size, int error) {
   return begin + PageEnd(size);
 }
 
-Result<> CheckGrowth(std::uint64_t size) {
-  const std::uint64_t limit = ThisProcess().limits[RLIMIT_AS].rlim_cur;
-  if (ThisSpace().regions().size() >= kMostRegions) return Error(ENOMEM);
-  if (limit != RLIM_INFINITY && ThisSpace().MappedBytes() + size > limit) return Error(ENOMEM);
+bool IsData(int protection, bool is_shared) { return (protection & PROT_WRITE) != 0 && !is_shared; }
+
+// Whether `size` more bytes fit under that limit, which does not count `uncounted` of those that are mapped.
+Result<> CheckLimit(int resource, std::uint64_t size, std::uint64_t uncounted) {
+  const std::uint64_t limit = ThisProcess().limits[resource].rlim_cur;
+  if (limit >= kUserEnd || size == 0) return {};
+  if (ThisSpace().MappedBytes(/*only_data=*/resource == RLIMIT_DATA) + size > limit + uncounted) return Error(ENOMEM);
   return {};
+}
+
+Result<> CheckDataGrowth(std::uint64_t size) {
+  if (ThisProcess().limits[RLIMIT_DATA].rlim_cur == 0) return {};  // Linux allows this for Valgrind's sake.
+  return CheckLimit(RLIMIT_DATA, size, kStackTop - ThisSpace().stack_bottom);
+}
+
+Result<> CheckGrowth(std::uint64_t size, bool is_data) {
+  if (ThisSpace().regions().size() >= kMostRegions) return Error(ENOMEM);
+  if (ThisProcess().limits[RLIMIT_AS].rlim_cur != RLIM_INFINITY)
+    TRY(CheckLimit(RLIMIT_AS, size, BottomOfUsedStack() - ThisSpace().stack_bottom));
+  return is_data ? CheckDataGrowth(size) : Result<>();
+}
+
+// How many bytes of that mapped range are private, and cannot be written yet.
+std::uint64_t BytesToBecomeData(Address begin, Address end) {
+  std::uint64_t bytes = 0;
+  for (Address at = begin; at < end;) {
+    const Region& region = *ThisSpace().Find(at);
+    if (!region.is_shared && (region.protection & PROT_WRITE) == 0) bytes += std::min(region.end, end) - at;
+    at = region.end;
+  }
+  return bytes;
+}
+
+// Where the mapping that has `address` ends. The part that is past its file's end is a region of its own.
+Address EndOfMapping(Address address) {
+  const Region& region = *ThisSpace().Find(address);
+  const Region* const next = ThisSpace().Find(region.end);
+  const bool goes_on = next != nullptr && next->is_past_end && next->file == region.file &&
+                       next->protection == region.protection && next->is_shared == region.is_shared;
+  return goes_on ? next->end : region.end;
 }
 
 Result<Address> ChoosePlace(Address hint, std::uint64_t size, int flags) {
@@ -54,6 +90,7 @@ Result<> SetFile(Region& region, const File* file, std::uint64_t size, std::uint
   }
   if (region.is_shared) {
     Contents& contents = region.file->contents;
+    const ChangeOfMappedFile change(*region.file);
     // Either lasts as long as some part of the mapping does.
     region.writer = region.may_write ? contents.NoteSharedWriter() : contents.NoteSharedReader();
     if (region.may_write && region.file->links > 0) region.writer = MappedWrites::Of(region.file);
@@ -70,7 +107,7 @@ CallResult Mmap(Address hint, std::uint64_t size, int protection, int flags, int
   size = PageEnd(size);
   if (offset + size < offset) return Error(EOVERFLOW);
   if ((protection & PROT_WRITE) != 0 && (flags & MAP_NORESERVE) == 0 && size > kMostReservedBytes) return Error(ENOMEM);
-  TRY(CheckGrowth(size));
+  TRY(CheckGrowth(size, IsData(protection, type != MAP_PRIVATE)));
   const Address begin = TRY(ChoosePlace(hint, size, flags));
   Region region{.end = begin + size, .protection = protection & kAllProtections, .is_shared = type != MAP_PRIVATE};
   TRY(SetFile(region, file.get(), size, offset));
@@ -99,7 +136,8 @@ CallResult Mprotect(Address begin, std::uint64_t size, int protection) {
     if (begin < ThisSpace().stack_bottom || begin >= kStackTop) return Error(EINVAL);
     begin = ThisSpace().stack_bottom;
   }
-  TRY(CheckGrowth(0));
+  TRY(CheckGrowth(0, /*is_data=*/false));
+  if ((protection & PROT_WRITE) != 0) TRY(CheckDataGrowth(BytesToBecomeData(begin, end)));
   if (size != 0) TRY(ThisSpace().Protect(begin, end, protection & kAllProtections));
   return 0;
 }
@@ -115,8 +153,9 @@ CallResult Mremap(Address from, std::uint64_t old_size, std::uint64_t size, int 
   old_size = PageEnd(old_size);
   size = PageEnd(size);
   const std::uint64_t kept = std::min(size, old_size);
-  if (space.Find(from) == nullptr || space.Find(from)->end < from + kept) return Error(EFAULT);
-  if (size > old_size) TRY(size > kMostReservedBytes ? Error(ENOMEM) : CheckGrowth(size - old_size));
+  if (space.Find(from) == nullptr || EndOfMapping(from) < from + kept) return Error(EFAULT);
+  const bool is_data = IsData(space.Find(from)->protection, space.Find(from)->is_shared);
+  if (size > old_size) TRY(size > kMostReservedBytes ? Error(ENOMEM) : CheckGrowth(size - old_size, is_data));
   if (is_fixed) {
     const Address end = TRY(EndOfRange(to, size, EINVAL));
     if (to < kUserBegin || (to < from + old_size && from < end)) return Error(EINVAL);
@@ -128,7 +167,10 @@ CallResult Mremap(Address from, std::uint64_t old_size, std::uint64_t size, int 
   }
   Region added = space.From(from);
   if (size < old_size) space.Unmap(from + size, std::min(from + old_size, kUserEnd));
-  if (to != from) space.Move(from, kept, to);
+  for (std::uint64_t moved = 0, part = 0; to != from && moved < kept; moved += part) {
+    part = std::min(kept, space.Find(from + moved)->end - from) - moved;
+    space.Move(from + moved, part, to + moved);
+  }
   added.end = to + size;
   if (added.file) added.offset += kept;
   if (size > kept) space.Map(to + kept, std::move(added));
@@ -141,11 +183,23 @@ CallResult Brk(Address wanted) {
   const Address old_end = PageEnd(space.break_end);
   const Address end = PageEnd(wanted);
   if (end > old_end) {
-    if (!space.IsFree(old_end, end) || !CheckGrowth(end - old_end)) return space.break_end;
+    if (!space.IsFree(old_end, end) || !CheckGrowth(end - old_end, /*is_data=*/true)) return space.break_end;
     space.Map(old_end, {.end = end, .protection = PROT_READ | PROT_WRITE});
   }
   if (end < old_end) space.Unmap(end, old_end);
   return space.break_end = wanted;
+}
+
+CallResult PunchHoles(Address begin, Address end) {
+  for (Address at = begin; at < end;) {
+    const Region part = ThisSpace().From(at);
+    if (!part.file) return Error(EINVAL);
+    if (!part.is_shared || !part.may_write) return Error(EACCES);
+    part.file->contents.Zero(part.offset, std::min(part.end, end) - at);
+    part.file->NoteModified();
+    at = part.end;
+  }
+  return 0;
 }
 
 CallResult Madvise(Address begin, std::uint64_t size, int advice) {
@@ -155,13 +209,17 @@ CallResult Madvise(Address begin, std::uint64_t size, int advice) {
       return 0;
     case MADV_NORMAL ... MADV_WILLNEED:
     case MADV_FREE:  // Linux frees those pages only if it is short of memory.
-    case MADV_DOFORK ... MADV_DODUMP:
+    case MADV_MERGEABLE ... MADV_DODUMP:
     case MADV_COLD:
     case MADV_PAGEOUT:
       TRY(EndOfMappedRange(begin, size));
       return 0;
-    case MADV_DONTFORK:  // It only saves a fork some work, unless the child then expects a fault.
+    case MADV_DONTFORK:
+    case MADV_DOFORK:
+      ThisSpace().SetForked(begin, TRY(EndOfMappedRange(begin, size)), advice == MADV_DOFORK);
       return 0;
+    case MADV_REMOVE:
+      return PunchHoles(begin, TRY(EndOfMappedRange(begin, size)));
     default:
       return Error(EINVAL);
   }

@@ -54,6 +54,8 @@ struct Thread {
   PendingSignals pending;
   stack_t signal_stack = {.ss_sp = nullptr, .ss_flags = SS_DISABLE, .ss_size = 0};
 
+  std::uint64_t fault_error = 0;  // The processor's code for its last page fault.
+
   Address clear_id_at = 0;  // As it ends.
   Address robust_futexes = 0;
 };
@@ -68,12 +70,14 @@ struct Inherited {
   InodePointer folder;
   std::uint32_t umask = 022;
   int niceness = 0;
+  int disk_priority = 0;  // It is only kept, since nothing waits for a disk.
   std::uint32_t personality = 0;
   std::array<rlimit, RLIM_NLIMITS> limits{};
   std::vector<std::uint8_t> affinity;  // A bit for each processor that it is told of.
   std::array<SignalAction, kLastSignal + 1> actions{};
 
   InodePointer program;
+  std::string program_path;  // Empty unless it was started by another name than its inode's own.
   InodePointer interpreter;  // Its ld.so, if it has one.
   std::string name;
   std::shared_ptr<const std::string> arguments, environment, auxiliary_vector;  // As /proc has them.
@@ -88,6 +92,7 @@ struct PosixTimer {
 struct Process : Inherited {
   int id = 0;
   Process* parent = nullptr;
+  int parent_thread = 0;  // Which forked it.
   int exit_signal = SIGCHLD;
   int parent_death_signal = 0;
   bool reaps_orphans = false;
@@ -103,6 +108,7 @@ struct Process : Inherited {
   bool is_stopped = false;
   std::optional<int> news;  // A wait status that its parent has yet to collect.
   PendingSignals pending;
+  int first_for_child_signal = 0;  // The thread that forked the child of the last SIGCHLD.
 
   Nanoseconds run_time = 0;
   Nanoseconds childrens_run_time = 0;
