@@ -26,12 +26,12 @@ whole_night.check(real_jobs.Night([test_list], []), [real_tine.Finished(1, {}, "
 
 
 def python(*arguments):
-    env = os.environ | {"PYTHONPATH": f"{REPO}/tests:{REPO}/bench/night"}
+    env = os.environ | {"PYTHONPATH": f"{REPO}/tests:{REPO}/bench/night:{REPO}/bench/growth"}
     return subprocess.run([sys.executable, *arguments], cwd=REPO, env=env, capture_output=True, text=True)
 
 
 @pytest.mark.parametrize("script", ["night/whole_night.py", "night/night.py", "farm/farm_night.py", "growth/night_growth.py",
-                                    "interfaces/interfaces.py"])
+                                    "interfaces/interfaces.py", "farm/watch.py", "farm/timeline.py", "farm/bystanders.py"])
 def test_it_starts(script):
     done = python(f"bench/{script}", "--help")
     assert done.returncode == 0, done.stderr
