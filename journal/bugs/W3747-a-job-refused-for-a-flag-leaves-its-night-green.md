@@ -1,0 +1,19 @@
+# W3747: a job that is refused for a flag leaves its night green, and an empty retry turns it red
+
+**Status:** open
+
+**Found by:** an independent tester of the judge.
+
+**Showed:** with `--night n`, an empty `--seed`, a bad `--timeout` or an `--out` that cannot be made gave status 2, and `wait --night` then exited with 0. And `--failed-in RUN` after a run that passed left a failed run, so a script that always retries was red on just its good nights.
+
+**Cause:** only the errors of `Job::Prepare` were recorded, and all of those.
+
+**Fix:** none yet.
+
+**Test:** `tests/commands/test_refusals_in_a_night.py`, which is expected to fail.
+
+**Cost:** none.
+
+**Breaks:** P149.
+
+**Known issue:** A job that is refused for a flag's value, or for its `--out`, leaves its night green; and `--failed-in` with nothing to retry turns it red.
