@@ -1,6 +1,6 @@
 # W3112: files' times leave make or Python with stale results
 
-**Status:** fixed
+**Status:** fixed for the cases below; [W3708](W3708-a-driver-that-logs-loads-a-stale-module.md) is left
 
 **Found by:** independent testers of commands, of admitted bugs and of public reports.
 

@@ -1,6 +1,6 @@
 # W3115: a user's folder is left out of an image, and Tine's own are packed
 
-**Status:** fixed
+**Status:** fixed for the cases below; [W3706](W3706-copied-or-linked-results-are-left-out.md) is left
 
 **Found by:** four independent testers: of commands, of reports, of the morning's work, and of the design
 
