@@ -1,6 +1,6 @@
 # W3101: a model sleeps through a select that hangs over, or through a write past a member
 
-**Status:** fixed
+**Status:** fixed for selects and for members of `rootp`; W3560 is left
 
 **Found by:** an independent tester of skipping, and one who tried what the manual admitted.
 

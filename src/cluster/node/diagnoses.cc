@@ -19,6 +19,11 @@ bool MaySee(const User& reader, const std::string& owner, const Diagnosis& diagn
   return !diagnosis.readers.empty() && std::ranges::all_of(diagnosis.readers, admits);
 }
 
+// etcd may be started over at once, as at the end of an allocation. A holder that is away hears when it is back.
+void TellHolders(const Catalog& catalog, const RunEntry& entry) {
+  if (entry.stage == RunStage::kSettled) Errand(catalog.peers).AskAll(entry.Holders(), KeepRun{entry});
+}
+
 }  // namespace
 
 void ShowOnlyReadable(const User& reader, const std::string& owner, std::vector<Diagnosis>& diagnoses) {
@@ -28,6 +33,30 @@ void ShowOnlyReadable(const User& reader, const std::string& owner, std::vector<
   if (IsAdministrator(reader)) return;
   std::set<TaskId> shown;
   std::erase_if(diagnoses, [&](const Diagnosis& one) { return !shown.insert(one.task).second; });
+}
+
+Result<> NoteReadersInDiagnoses(const Catalog& catalog, const std::map<RunId, Ownership>& owners) {
+  const auto renewed = [&](const RunEntry& entry) -> std::optional<RunEntry> {
+    std::optional<RunEntry> next;
+    for (std::size_t i = 0; i < entry.diagnoses.size(); ++i) {
+      for (std::size_t j = 0; const auto& [run, user, groups] : entry.diagnoses[i].readers) {
+        if (const auto now = owners.find(run); now != owners.end() && now->second != Ownership{user, groups}) {
+          if (!next) ++next.emplace(entry).version;
+          next->diagnoses[i].readers[j] = {run, now->second.user, now->second.groups};
+        }
+        ++j;
+      }
+    }
+    return next;
+  };
+  std::vector<RunId> runs;
+  for (const StoredEntry& stored :
+       TRY(ListDespiteDamage(catalog, [&](const RunEntry& entry) { return renewed(entry).has_value(); })))
+    runs.push_back(stored.entry.id);
+  TRY(catalog.table.UpdateAll(
+      runs, [&](const StoredEntry& stored) -> Result<std::optional<RunEntry>> { return renewed(stored.entry); }));
+  for (const RunId run : runs) TellHolders(catalog, TRY(catalog.table.Read(run)).entry);
+  return {};
 }
 
 Result<Done> KeepDiagnosis(const Catalog& catalog, const User& user, SaveDiagnosis request) {
@@ -42,8 +71,7 @@ Result<Done> KeepDiagnosis(const Catalog& catalog, const User& user, SaveDiagnos
   };
   const RunEntry entry =
       TRY(catalog.table.Update(TRY(FindEntryToChange(catalog, request.run)), add, UnlessRevoked(user))).entry;
-  // etcd may be started over at once, as at the end of an allocation. A holder that is away hears when it is back.
-  Errand(catalog.peers).AskAll(entry.Holders(), KeepRun{entry});
+  TellHolders(catalog, entry);
   return Done();
 }
 

@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/job_parts.h"
 #include "cluster/node/access.h"
+#include "cluster/node/diagnoses.h"
 #include "cluster/node/run_finder.h"
 #include "net/authority.h"
 
@@ -147,6 +148,8 @@ Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, Assi
   TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));
   TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));  // Their excerpts.
   TRY(NoteOwnersOfCopies(catalog, std::move(owners_of_copies)));
+  std::erase_if(request.owners, [&](const auto& owner) { return !assigned.contains(owner.first); });
+  TRY(NoteReadersInDiagnoses(catalog, request.owners));
   return AssignRuns::Reply{{assigned.begin(), assigned.end()}, TellHolders(catalog, notes)};
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/codec.h"
+#include "runs/run/run_id.h"
 
 namespace tine {
 namespace {
@@ -31,8 +32,13 @@ Diagnosis Shortened(Diagnosis diagnosis) {
   Shorten(diagnosis.name, 300);
   Shorten(diagnosis.error, 200);
   Shorten(diagnosis.summary, 1200);
-  if (std::vector<RunId>& runs = diagnosis.suspects; runs.size() > kMostItems)
-    runs.erase(runs.begin() + kMostItems - 1, runs.end() - 1);
+  if (std::vector<RunId>& runs = diagnosis.suspects; runs.size() > kMostItems) {
+    const auto first = runs.begin() + kMostItems - 1, end = runs.end() - 1;
+    std::erase_if(diagnosis.readers, [&](const Diagnosis::Readers& of) {
+      return std::find(first, end, of.run) != end && !diagnosis.summary.contains(ToString(of.run));
+    });
+    runs.erase(first, end);
+  }
   KeepFirst(diagnosis.signals, kMostItems);
   KeepFirst(diagnosis.changes, kMostItems);
   KeepFirst(diagnosis.notes, kMostItems);

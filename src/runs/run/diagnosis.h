@@ -29,11 +29,12 @@ struct Diagnosis {
     std::string lines;  // That assign to it, in the bad program.
     TINE_FIELDS(name, good_value, bad_value, lines)
   };
-  // Of a run, as in its RunSpec.
+  // Of a run, as in its RunSpec. An assignment of that run changes them.
   struct Readers {
+    RunId run{};
     std::string user;
     std::optional<std::vector<std::string>> groups;
-    TINE_FIELDS(user, groups)
+    TINE_FIELDS(run, user, groups)
     auto operator<=>(const Readers&) const = default;
   };
 

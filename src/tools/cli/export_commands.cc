@@ -18,6 +18,7 @@
 #include "tools/replay/export_file.h"
 #include "tools/replay/remaker.h"
 #include "tools/report/outcome_text.h"
+#include "tools/why/rerun_job.h"
 #include "tools/why/test_extract.h"
 
 namespace tine {
@@ -62,7 +63,10 @@ Result<> ExportTest(RunService& service, RunId run, const std::string& test, con
   const Interruption interruption;
   const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::temp_directory_path(no_folder)));
   const std::unique_ptr<RunService> home = TRY(OpenStandalone(scratch.path() / "home", {}));
-  return ExportRun(*home, TRY(MakeRunOfOneTest(service, run, test, *home, interruption.token())), flags.file, flags);
+  const RunId made = TRY(MakeRunOfOneTest(service, run, test, *home, interruption.token()));
+  if (TRY(SavedJob::Read(*home, made))->list->commands && !TRY(service.Summarise(run)).choice.empty())
+    Console().Say("tine: warning: the export has the list's folder, with the files of any tests that the run left out");
+  return ExportRun(*home, made, flags.file, flags);
 }
 
 Result<> ExportNight(RunService& service, const Flags& flags) {

@@ -109,7 +109,8 @@ std::string Describe(const FailureGroup& group, const Flags& flags, const Consol
   }
   if (shown < group.runs.size()) text += fmt::format("  and {} more; see --failed\n", group.runs.size() - shown);
   for (const RunSummary& run : std::span(group.runs).first(shown)) {
-    if (!run.diagnoses.empty()) return text + DescribeWhy(&run.diagnoses.back());
+    if (!run.diagnoses.empty())
+      return text + DescribeWhy(&*std::ranges::max_element(run.diagnoses, {}, &Diagnosis::is_known));
   }
   return text;
 }

@@ -77,8 +77,9 @@ const Diagnosis* DiagnosisFor(const TestGroup& group) {
 }
 
 const Diagnosis* DiagnosisFor(const RunSummary& run, const TaskId& task) {
-  const auto found = std::ranges::find(run.diagnoses, task, &Diagnosis::task);
-  return found == run.diagnoses.end() ? nullptr : &*found;
+  const auto best = std::ranges::max_element(
+      run.diagnoses, {}, [&](const Diagnosis& one) { return std::pair(one.task == task, one.is_known()); });
+  return best == run.diagnoses.end() || best->task != task ? nullptr : &*best;
 }
 
 }  // namespace tine

@@ -13,7 +13,7 @@ std::string NameRun(const RunSummary& run);
 std::string DescribeDiagnosis(const Diagnosis& diagnosis, std::string_view indent, std::size_t most_items);
 Json DiagnosisJson(const Diagnosis& diagnosis);
 
-// Null if the run keeps none about that task.
+// The first with a known cause, or else any. Null if the run keeps none about that task.
 const Diagnosis* DiagnosisFor(const RunSummary& run, const TaskId& task);
 // That of its first member with a known cause, or else with any.
 const Diagnosis* DiagnosisFor(const TestGroup& group);

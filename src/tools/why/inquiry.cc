@@ -83,7 +83,7 @@ class Inquiry {
   // For each run that the diagnosis tells anything of.
   void NoteReaders(std::size_t place) {
     std::vector<Diagnosis::Readers>& all = explanation_.diagnosis.readers;
-    Diagnosis::Readers readers{history_[place].user, history_[place].groups};
+    Diagnosis::Readers readers{history_[place].id, history_[place].user, history_[place].groups};
     if (std::ranges::count(all, readers) == 0) all.push_back(std::move(readers));
   }
   std::string Name(std::size_t place) {
