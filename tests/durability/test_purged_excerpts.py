@@ -4,10 +4,12 @@ import contextlib
 import json
 import random
 import re
+import shutil
 
 import pytest
 
 from harness.build import REPO
+from harness.forgetting import data_of
 from harness.processes import wait_until
 
 pytestmark = pytest.mark.cluster
@@ -24,14 +26,21 @@ def files_with_secret(folder):
     return found
 
 
+@pytest.mark.parametrize("loses_etcd", [False, True], ids=["with etcd", "after recover"])
 @pytest.mark.parametrize("expires", [True, False], ids=["expired", "removed"])
-def test_nothing_is_left_of_a_purged_run(start_cluster, compile_program, tmp_path, expires):
+def test_nothing_is_left_of_a_purged_run(start_cluster, compile_program, tmp_path, expires, loses_etcd):
     (tmp_path / "design.sv").write_bytes(SECRET * 2)
     code = (REPO / "tests/replay/busy_rounds.cc").read_text().replace("int main(", "void Rounds(") + "int main() { Rounds(); return 1; }"
     cluster = start_cluster(3, "--slots", 1, "--memory", "512M")
     run = cluster.run("--trail", 0, "--input", tmp_path / "design.sv", compile_program(code)).result["run"]
     cluster.check("peek", run, "--step", 250, "state", "--raw")
     (excerpt,) = set(re.findall(r"run ([0-9a-f]+): leading it", cluster.node_logs())) - {run}
+    if loses_etcd:
+        cluster.down()
+        for node in range(3):
+            shutil.rmtree(data_of(cluster, f"n{node}") / "etcd")
+        cluster("cluster", "up")
+        cluster.check("cluster", "recover")
     if expires:
         cluster.check("cluster", "retain", "--not-ok-days", 1 / 86400)
     else:

@@ -26,3 +26,14 @@ def test_it_has_its_own_files_and_no_others(tine, compile_program, tmp_path, see
     assert [name for name, program in programs.items() if program[:40] in exported or program[-40:] in exported] == ["b"]
     with Tine(tmp_path / "elsewhere") as other:
         other.check("replay", other.check("import", tmp_path / "export").strip())
+
+
+@pytest.mark.parametrize("use", ["cmp -s vectors /dev/null", "./vectors 2>&-"])
+def test_a_test_that_quietly_uses_anothers_file_is_not_exported_without_it(tine, tmp_path, use):
+    (folder := tmp_path / "list").mkdir()
+    (folder / "vectors").write_text("#!/bin/sh\nexit 1\n")
+    (folder / "vectors").chmod(0o755)
+    tests = {"a": {"command": "true", "files": {"own": "vectors"}}, "b": {"command": f"{use} || exit 1"}}
+    run = tine.run("--tests", write_list(folder, tests, image=str(image_of("cmp", "sh")))).result["run"]
+    refused = tine("export", run, "--task", "b", tmp_path / "export")
+    assert refused.code == 4 and "vectors is another test's file" in refused.stderr, refused

@@ -38,11 +38,12 @@ void DropResults(RunEntry& entry) {
   entry.trail.reset();
 }
 
-bool HasMissedOwnerOrDiagnosis(const RunEntry& entry, const RunEntry& held) {
+// Of an owner, a diagnosis or an excerpt.
+bool HasMissedAddition(const RunEntry& entry, const RunEntry& held) {
   if (entry.stage != RunStage::kSettled || held.stage != RunStage::kSettled || !entry.HasResultsOf(held)) return false;
   RunEntry told = entry;
   told.LearnOfOwner(held);
-  return LearnDiagnoses(held.diagnoses, told.diagnoses) ||
+  return LearnDiagnoses(held.diagnoses, told.diagnoses) || (held.excerpt && !entry.excerpt) ||
          std::tie(told.assigned_in, told.spec.user, told.spec.groups) !=
              std::tie(entry.assigned_in, entry.spec.user, entry.spec.groups);
 }
@@ -266,7 +267,7 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   if (held.files_expired && !entry.files_expired && entry.stage == RunStage::kSettled && entry.HasResultsOf(held)) {
     return Restored(held, entry, now);
   }
-  if (HasMissedOwnerOrDiagnosis(entry, held)) return Restored(held, entry, now);
+  if (HasMissedAddition(entry, held)) return Restored(held, entry, now);
   if (held.era() >= now) return std::nullopt;
   if (entry.stage == RunStage::kRemoved) {
     const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;
@@ -326,6 +327,7 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
   if (current.HasResultsOf(held)) {
     AddHolders(entry, is_later ? held : current);
     LearnDiagnoses((is_later ? held : current).diagnoses, entry.diagnoses);
+    if (!entry.excerpt) entry.excerpt = (is_later ? held : current).excerpt;
   }
   if (current.stage != RunStage::kRemoved) {
     entry.LearnOfOwner(is_later ? held : current);

@@ -164,15 +164,20 @@ Result<> Bin::PurgeExcerptsOf(std::span<const StoredEntry> runs) {
     if (const std::optional<RunId>& excerpt = stored.entry.excerpt)
       wholes[named.emplace_back(*excerpt)] = stored.entry.id;
   }
+  std::map<RunId, std::vector<Member>> holders;
   while (!named.empty()) {
     std::vector<StoredEntry> excerpts = TRY(table_.Read(named));
     std::erase_if(excerpts, [&](const StoredEntry& one) {
       return !one.entry.spec.excerpt || one.entry.spec.excerpt->of != wholes.at(one.entry.id);
     });
+    for (const StoredEntry& one : excerpts) {
+      if (const Part* results = one.entry.results()) holders[one.entry.id] = results->holders;
+    }
     // Otherwise one was being repaired or settled just then.
     if (excerpts.empty() || TRY(Rewrite(excerpts, MakeTombstone)).size() == excerpts.size()) break;
   }
-  return {};
+  std::erase_if(named, [&](RunId excerpt) { return !holders.contains(excerpt); });
+  return SpreadTombstones(named, std::move(holders));
 }
 
 Result<> Bin::SpreadTombstones(const std::vector<RunId>& runs, std::map<RunId, std::vector<Member>> holders) {

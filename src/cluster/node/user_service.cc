@@ -352,7 +352,9 @@ Result<> UserService::NameExcerpt(const User& user, const SubmitRun& request) {
     entry.excerpt = excerpt;
     return true;
   };
-  TRY(catalog_.table.Update(TRY(FindEntryToChange(catalog_, run)), name, UnlessRevoked(user)));
+  const RunEntry named =
+      TRY(catalog_.table.Update(TRY(FindEntryToChange(catalog_, run)), name, UnlessRevoked(user))).entry;
+  Errand(catalog_.peers).AskAll(named.Holders(), KeepRun{named});  // Or they would put it back without that name.
   return {};
 }
 
@@ -511,7 +513,7 @@ Result<Done> UserService::Serve(const User& user, StopRun request) {
   catalog_.peers.Tell(holders, ReviewRun{request.run.id});
   // Or its holders would put it back, if etcd were started over before they had looked.
   if (const Part* results = before.entry.results();
-      results != nullptr && IsTransientReplay(before.entry) && request.remove) {
+      results != nullptr && IsScratchRun(before.entry) && request.remove) {
     Failures failures;
     SendTombstone(catalog_.peers, after.entry, results->holders, failures);
   }

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "abi/withheld_file.h"
 #include "data/store/memory_blobs.h"
 #include "data/store/scratch_blobs.h"
 #include "execute/command/image_index.h"
@@ -15,7 +16,10 @@ namespace {
 
 constexpr std::uint64_t kMostBytesInMemory = 64 << 20;
 
-using Extents = std::map<std::uint64_t, std::uint64_t>;  // By their ends, each with its beginning.
+struct Blanks {
+  Bytes index;                                     // The image's, with those files marked as withheld.
+  std::map<std::uint64_t, std::uint64_t> extents;  // Of their contents: each end, with its beginning.
+};
 
 std::set<FileRef> FilesOf(const TestList& list, const TestSetup& setup) {
   std::set<FileRef> files;
@@ -34,29 +38,35 @@ Result<FileRef> HashOfPart(const FileReader& image, std::uint64_t begin, std::ui
   return std::move(writer).Finish();
 }
 
-Result<Extents> FindInImage(const std::set<FileRef>& files, const FileRef& image, BlobSource& source) {
+Result<Blanks> FindInImage(const std::set<FileRef>& files, const FileRef& image, BlobSource& source) {
   const FileReader reader(source, image);
   const abi::ImageHeader header = TRY(ReadImageHeader(TRY(reader.ReadRange(0, sizeof(abi::ImageHeader))), image.size));
-  const Bytes index = TRY(reader.ReadRange(0, abi::ImageIndexBytes(header)));
+  Bytes index = TRY(reader.ReadRange(0, abi::ImageIndexBytes(header)));
   TRY(CheckImageIndex(header, index));
   std::vector<abi::ImageEntry> entries(header.entry_count);
   std::memcpy(entries.data(), &index[sizeof(header)], std::span(entries).size_bytes());
-  Extents found;
-  for (const abi::ImageEntry& entry : entries) {
+  Blanks found;
+  for (abi::ImageEntry& entry : entries) {
     const auto alike = files.lower_bound({.size = entry.size});
     if (!S_ISREG(entry.mode) || entry.size == 0 || alike == files.end() || alike->size != entry.size) continue;
     const std::uint64_t end = entry.start + entry.size;
-    if (files.contains(TRY(HashOfPart(reader, entry.start, end)))) found[end] = entry.start;
+    if (!files.contains(TRY(HashOfPart(reader, entry.start, end)))) continue;
+    found.extents[end] = entry.start;
+    entry.mode = abi::kModeOfWithheldFile;
   }
+  std::memcpy(&index[sizeof(header)], entries.data(), std::span(entries).size_bytes());
+  found.index = std::move(index);
   return found;
 }
 
-Result<FileRef> WithZeros(const Extents& extents, const FileReader& image, BlobSink& sink) {
+Result<FileRef> Blanked(const Blanks& blanks, const FileReader& image, BlobSink& sink) {
+  const auto& [index, extents] = blanks;
   FileWriter writer(sink);
   std::uint64_t offset = 0;
   TRY(image.ForEachChunk([&](ByteView chunk) {
     Bytes copy = ToBytes(chunk);
     const std::uint64_t begin = std::exchange(offset, offset + chunk.size());
+    if (begin < index.size()) std::memcpy(copy.data(), &index[begin], std::min(copy.size(), index.size() - begin));
     for (auto extent = extents.upper_bound(begin); extent != extents.end() && extent->second < offset; ++extent) {
       const std::uint64_t first = std::max(extent->second, begin);
       std::memset(&copy[first - begin], 0, std::min(extent->first, offset) - first);
@@ -78,9 +88,9 @@ Result<SavedJob> BlankOtherTestsFiles(SavedJob run, std::uint32_t test, BlobSour
   ScratchBlobs scratch(std::filesystem::temp_directory_path(no_folder), kMostBytesInMemory);
   for (std::optional<CommandSetup>* command : {&own.command, &own.before, &own.after}) {
     for (FileRef& image : *command ? (*command)->images : std::span<FileRef>()) {
-      const Extents extents = TRY(FindInImage(others, image, source));
-      if (extents.empty()) continue;
-      image = TRY(WithZeros(extents, FileReader(source, image), scratch));
+      const Blanks blanks = TRY(FindInImage(others, image, source));
+      if (blanks.extents.empty()) continue;
+      image = TRY(Blanked(blanks, FileReader(source, image), scratch));
       TRY(home.Store(run.manifest.spec, image, scratch));
     }
   }

@@ -5,7 +5,7 @@
 
 namespace tine {
 
-// The run, as if the images of that test had zeros in place of each file that only its other tests were given.
+// The run, as if the images of that test withheld each file that only its other tests were given.
 // `source` has the run's files. The new images are stored in `home`.
 Result<SavedJob> BlankOtherTestsFiles(SavedJob run, std::uint32_t test, BlobSource& source, RunService& home);
 

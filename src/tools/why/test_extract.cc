@@ -1,5 +1,6 @@
 #include "tools/why/test_extract.h"
 
+#include "abi/withheld_file.h"
 #include "base/quoted.h"
 #include "tools/client/local_world.h"
 #include "tools/why/blanked_images.h"
@@ -42,6 +43,9 @@ Result<RunId> MakeRunOfOneTest(RunService& keeper, RunId run, const std::string&
   if (!IsAnswer(record.status))
     return Fail(ErrorKind::kAbort, "the test could not be run by itself: {}", record.reason);
   const TestCase again = TRY(SavedJob::Read(home, made))->tests.front();
+  for (const Finding& finding : again.findings) {
+    if (finding.text.contains(abi::kIsWithheld)) return Fail(ErrorKind::kAbort, "{}; leave out --task", finding.text);
+  }
   if (again.verdict() == recorded.verdict() && OutputsOf(again, record) == OutputsOf(recorded, saved->manifest.record))
     return made;
   return Fail(ErrorKind::kAbort, "by itself, the test {} does not do what it did in the run; leave out --task",

@@ -1,5 +1,7 @@
 #include "toolchain/kernel/process/exec.h"
 
+#include "abi/withheld_file.h"
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/calls.h"
@@ -22,6 +24,7 @@ constexpr std::size_t kNameBytes = 15;
 Result<InodePointer> FindProgram(int folder, const std::string& path, int flags = 0) {
   InodePointer file = TRY(FindInode(folder, path, flags));
   if (S_ISLNK(file->mode)) return Error(ELOOP);
+  if (file->mode == abi::kModeOfWithheldFile) FailTest(file->Path().append(abi::kIsWithheld));
   if (!S_ISREG(file->mode) || !file->Allows(X_OK)) return Error(EACCES);
   return file;
 }
