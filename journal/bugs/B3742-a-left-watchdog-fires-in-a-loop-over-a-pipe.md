@@ -1,6 +1,6 @@
 # B3742: a sleeping watchdog or server that holds an ended pipe fails a sound test
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** `IsChecker` counted any descriptor of a pipe that had no writer, even one that the process never read. The clock then ran on for an hour.
 
-**Fix:** none yet.
+**Fix:** a pipe remembers which processes have read it, by themselves or through a descendant. Only such a process is a checker, or one whose pipe still has bytes in it.
 
-**Test:** `test_a_sleeper_that_has_a_pipe_is_no_checker` in `tests/linux_commands/test_ends_of_simulators.py`, which is expected to fail.
+**Test:** `test_a_sleeper_that_has_a_pipe_is_no_checker` in `tests/linux_commands/test_ends_of_simulators.py`.
 
-**Cost:** none.
-
-**Breaks:** P140.
-
-**Known issue:** A watchdog or a server that a script leaves behind can fail a sound test if it inherited a pipe that has ended; start it with `</dev/null`.
+**Cost:** one lookup in a small set for each read of a pipe; not measured.

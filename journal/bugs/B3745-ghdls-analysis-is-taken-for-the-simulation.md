@@ -1,6 +1,6 @@
 # B3745: `ghdl -a` is taken for the simulation, and a sound list is refused
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** `IsSimulator` did not look at GHDL's verb.
 
-**Fix:** none yet.
+**Fix:** GHDL's verbs that only build are no simulation.
 
-**Test:** `test_a_script_may_analyse_and_then_run_its_bench` in `tests/linux_commands/test_ends_of_simulators.py`, which is expected to fail.
+**Test:** `test_a_script_may_analyse_and_then_run_its_bench` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** none.
-
-**Breaks:** P140.
-
-**Known issue:** A list is refused if a script with `args` runs `ghdl -a` or `ghdl -e` and then its bench by another command; write `"$@"` where they belong.

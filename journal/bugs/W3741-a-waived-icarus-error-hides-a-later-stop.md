@@ -1,6 +1,6 @@
 # W3741: a waived or excused `$error` hides Icarus's later `$stop` or status
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** any error line was taken to have told of the simulator's status, though `$error` never ends `vvp`.
 
-**Fix:** none yet.
+**Fix:** `vvp`'s status is told only by a line at which Icarus may end: `FATAL`, a system task's own error, or a printed `$stop`. GHDL's is still told by any error, and was not tried.
 
-**Test:** `test_a_known_error_hides_no_later_end` in `tests/linux_commands/test_ends_of_simulators.py`, which is expected to fail.
+**Test:** `test_a_known_error_hides_no_later_end` in `tests/linux_commands/test_ends_of_simulators.py`.
 
-**Cost:** none.
-
-**Breaks:** P150.
-
-**Known issue:** A waived or excused `$error` of Icarus hides a later quiet `$stop` or failing status; give the list a `pass`.
+**Cost:** a waiver of an `$error` that is followed by `$stop` must name the `$stop` too, as with Icarus 13.

@@ -1,6 +1,6 @@
 # W3743: a simulator that is killed behind a pipe passes
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** `CheckStatus` counted only the five signals of a crash.
 
-**Fix:** none yet.
+**Fix:** SIGPIPE always counts. Any other signal does too, unless the test has a `pass` or an `expect`, since a script may kill a simulator that has served it.
 
-**Test:** `test_a_simulator_that_was_killed_does_not_pass` in `tests/linux_commands/test_ends_of_simulators.py`, which is expected to fail.
+**Test:** `test_a_simulator_that_was_killed_does_not_pass` in `tests/linux_commands/test_ends_of_simulators.py`.
 
-**Cost:** none.
-
-**Breaks:** P96.
-
-**Known issue:** A test passes if `vvp` or `ghdl -r` is killed behind a pipe, as by `timeout` or `head`, unless its list has a `pass`.
+**Cost:** a script that kills its simulator needs a `pass`, and one that closes its pipe early, as `grep -q` can, fails.

@@ -8,12 +8,12 @@
 
 **Cause:** only relative names were digested, and no `*.v`. A listing notes nothing. `remove_all` opens its folder, which counted as a read.
 
-**Fix:** none yet.
+**Fix:** in part. `remove_all`'s open is no read, and `*.v` are among the names. To digest absolute names would double that part of a job, and fail a bench that tries such a path before the file that it was given. A listing would have to be compared with the submitter's.
 
-**Test:** `tests/commands/test_forgotten_files.py`, which is expected to fail.
+**Test:** `tests/commands/test_forgotten_files.py`. The absolute path and the glob are expected to fail.
 
 **Cost:** none.
 
 **Breaks:** P96.
 
-**Known issue:** A bench passes without a file beside its list that it opens by an absolute path, finds by listing a folder, or that is named like a source, such as `program.v`; and `remove_all` of a folder that a plain run left fails it.
+**Known issue:** A bench passes without a file beside its list if it opens that by an absolute path, finds it by listing a folder, or it is named like a source, such as `*.sv` or `*.h`.

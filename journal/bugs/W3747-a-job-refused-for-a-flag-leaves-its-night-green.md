@@ -1,6 +1,6 @@
 # W3747: a job that is refused for a flag leaves its night green, and an empty retry turns it red
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** only the errors of `Job::Prepare` were recorded, and all of those.
 
-**Fix:** none yet.
+**Fix:** a command line that cannot be parsed, and an `--out` that cannot be made, are recorded too. A `--failed-in` with nothing to retry is not. By reading, a cluster's own refusal, as for a quota, leaves no run; that was not tried.
 
-**Test:** `tests/commands/test_refusals_in_a_night.py`, which is expected to fail.
+**Test:** `tests/commands/test_refusals_in_a_night.py`.
 
 **Cost:** none.
-
-**Breaks:** P149.
-
-**Known issue:** A job that is refused for a flag's value, or for its `--out`, leaves its night green; and `--failed-in` with nothing to retry turns it red.

@@ -1,6 +1,6 @@
 # W3749: Icarus's `$stop` passes if `vvp` writes to a file of `logs`
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** a simulator's status was dropped if its stdout was any file, since a script may expect that failure. The kernel did not know which files are judged.
 
-**Fix:** none yet.
+**Fix:** the kernel names the file in its objection, and the judge drops that only if the file is not one of the test's logs.
 
-**Test:** `test_a_stop_fails_with_the_text_in_one_of_logs` in `tests/linux_commands/test_ends_of_simulators.py`, which is expected to fail.
+**Test:** `test_a_stop_fails_just_if_its_text_is_in_one_of_logs` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** none.
-
-**Breaks:** P96.
-
-**Known issue:** A quiet `$stop` of Icarus passes if the script sends `vvp`'s stdout to a file and drops its status, even if `logs` names that file; give the list a `pass`.

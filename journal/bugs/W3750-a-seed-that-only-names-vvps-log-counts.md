@@ -1,6 +1,6 @@
 # W3750: a seed that only names `vvp`'s own log counts
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** only the names after `>` and `tee` were discounted.
 
-**Fix:** none yet.
+**Fix:** the name after `vvp`'s `-l` is discounted too, in a script or in an array of words.
 
-**Test:** `test_a_seed_in_the_name_of_vvps_own_log_is_no_seed` in `tests/linux_commands/test_ends_of_simulators.py`, which is expected to fail.
+**Test:** `test_a_seed_in_the_name_of_vvps_own_log_is_no_seed` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** none.
-
-**Breaks:** P163.
-
-**Known issue:** One simulation passes as many seeds if `{seed}` only names the log of `vvp -l`.

@@ -1,6 +1,6 @@
 # W3751: an aborted run sends the gate back to an older baseline
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** `ChooseFor` gave no baseline if the last run had no gate. The comparison then passed over the unfinished run and each failed gate, even one that was let through.
 
-**Fix:** none yet.
+**Fix:** `ChooseFor` looks past the runs with no gate and no answer, and goes by the gate that came before them.
 
-**Test:** `tests/commands/test_gate_after_other_runs.py`, which is expected to fail.
+**Test:** `tests/commands/test_gate_after_other_runs.py`.
 
 **Cost:** none.
-
-**Breaks:** P150.
-
-**Known issue:** After an aborted run, `--fail-on new` can go by an older run, and let a mended bug back in; give `--baseline`.

@@ -35,16 +35,15 @@ def verdict(tine, tmp_path, way, has_litter=False):
 
 
 @pytest.mark.xfail(strict=True, reason="W3746: only relative names are known")
-@pytest.mark.parametrize("way", ["absolute", "glob", "verilog"])
+@pytest.mark.parametrize("way", ["absolute", "glob"])
 def test_a_forgotten_file_in_the_lists_folder_fails_the_bench(tine, tmp_path, way):
     assert verdict(tine, tmp_path, way) == "failed"
 
 
-@pytest.mark.xfail(strict=True, reason="W3746: to open a folder counts as a read")
 def test_a_bench_may_clear_its_output_folder(tine, tmp_path):
     assert verdict(tine, tmp_path, "clear", has_litter=True) == "passed"
 
 
-@pytest.mark.parametrize(("way", "wanted"), [("relative", "failed"), ("clear", "passed")])
-def test_control(tine, tmp_path, way, wanted):
+@pytest.mark.parametrize(("way", "wanted"), [("relative", "failed"), ("verilog", "failed"), ("clear", "passed")])
+def test_only_a_file_that_is_there_fails_it(tine, tmp_path, way, wanted):
     assert verdict(tine, tmp_path, way) == wanted

@@ -17,15 +17,11 @@ def gate_on_a_bug_that_came_back(tine, tmp_path, aborts):
     folder.mkdir()
     assert run(PARITY + BURST) == 1
     assert run(PARITY, "--fail-on", "new") == 0  # The burst is mended.
-    if aborts:
+    for _ in range(aborts):
         assert run("while :; do :; done", "--timeout", 1) == 4
     return run(PARITY + BURST, "--fail-on", "new")
 
 
-@pytest.mark.xfail(strict=True, reason="W3751: an aborted run leaves the gate with no baseline")
-def test_a_bug_that_came_back_is_new_after_an_aborted_run(tine, tmp_path):
-    assert gate_on_a_bug_that_came_back(tine, tmp_path, aborts=True) == 1
-
-
-def test_control(tine, tmp_path):
-    assert gate_on_a_bug_that_came_back(tine, tmp_path, aborts=False) == 1
+@pytest.mark.parametrize("aborts", [0, 1, 2])
+def test_a_bug_that_came_back_is_new_after_aborted_runs(tine, tmp_path, aborts):
+    assert gate_on_a_bug_that_came_back(tine, tmp_path, aborts) == 1

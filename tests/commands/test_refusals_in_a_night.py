@@ -13,13 +13,11 @@ def code_of_night(tine, tmp_path, program, flags):
     return tine("wait", "--night", "n").code
 
 
-@pytest.mark.xfail(strict=True, reason="W3747: only some refusals are recorded")
 @pytest.mark.parametrize("flags", [["--seed", ""], ["--timeout", "2 hours or so"], ["--out", "/dev/null/results"]])
 def test_a_refusal_for_a_flag_fails_the_night(tine, tmp_path, compile_program, flags):
     assert code_of_night(tine, tmp_path, compile_program(SUBJECT), flags) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="W3747: an empty retry is taken for a lost job")
 def test_nothing_to_retry_leaves_the_night_green(tine, tmp_path, compile_program):
     assert code_of_night(tine, tmp_path, compile_program(SUBJECT), ["--failed-in", "{run}"]) == 0
 

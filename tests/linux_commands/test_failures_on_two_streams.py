@@ -35,13 +35,11 @@ def run(tine, tmp_path, command, *flags, waive=()):
     return tine.run("--name", "job", "--tests", write_list(folder, {"t": {"command": command}}, waive, **keys), *flags).code
 
 
-@pytest.mark.xfail(strict=True, reason="W3740: the last words of one stream decide")
 @pytest.mark.parametrize("script", ["run.py", "check.py"])
 def test_a_waiver_hides_no_later_failure(tine, tmp_path, script):
     assert run(tine, tmp_path, f"NEW_BUG=1 python3 {script}", waive=WAIVE) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="W3740: the last words of one stream decide")
 @pytest.mark.parametrize("script", ["run.py", "check.py"])
 def test_the_gate_sees_a_later_failure(tine, tmp_path, script):
     assert run(tine, tmp_path, f"python3 {script}") == 1
@@ -52,3 +50,18 @@ def test_the_gate_sees_a_later_failure(tine, tmp_path, script):
 def test_control_with_both_on_one_stream(tine, tmp_path, script):
     assert run(tine, tmp_path, f"python3 {script} 2>&1", waive=WAIVE) == 0
     assert run(tine, tmp_path, f"NEW_BUG=1 python3 {script} 2>&1", waive=WAIVE) == 1
+
+
+SUMMARY = "echo 'UVM_ERROR tb.sv(1) @ 0: env [CMP] parity differs'; echo 'UVM_ERROR :    1'; exit 1"
+ON_STDERR = [("tb.v:3: warning: Port 1 expects 8 bits\\ntb.v:3:        : Padding 4 high bits", 0),
+             ("%%Warning-WIDTH: tb.sv:3: narrow\\n    3 | a = b;", 0), ("the dump has 3, not 4", 1)]
+
+
+@pytest.mark.parametrize(("words", "code"), ON_STDERR)
+def test_only_a_warning_may_end_stderr_beside_a_summary(tine, tmp_path, words, code):
+    assert run(tine, tmp_path, f"printf '{words}\\n' >&2; {SUMMARY}", waive=WAIVE) == code
+
+
+@pytest.mark.xfail(strict=True, reason="W3740: nothing says which stream spoke last")
+def test_a_known_error_on_stderr_hides_no_later_complaint_in_plain_words(tine, tmp_path):
+    assert run(tine, tmp_path, "echo 'ERROR:root:parity differs' >&2; echo 'the dump has 3, not 4'; exit 1", waive=WAIVE) == 1

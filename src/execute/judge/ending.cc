@@ -8,6 +8,24 @@
 #include "execute/judge/line_search.h"
 
 namespace tine {
+namespace {
+
+// A compiler's warning goes on in lines that are indented, or that Icarus begins with its place.
+bool EndsInRemark(std::string_view text) {
+  static const LazyRE2 kFurther = {.pattern_ = R"(^(?:\s|$|\S+:\d+: +: ))", .options_ = RE2::Latin1};
+  static const LazyRE2 kRemark = {
+      .pattern_ = R"((?i:warning\b|\bnote:)|warnings generated|^ar: |^\++ |\bAborted\b|^(?:real|user|sys)\t)",
+      .options_ = RE2::Latin1};
+  while (!text.empty()) {
+    const std::size_t begin = text.find_last_of("\r\n") + 1;
+    const std::string line = AsShown(std::string(text.substr(begin)));
+    if (!RE2::PartialMatch(line, *kFurther)) return RE2::PartialMatch(line, *kRemark);
+    text = text.substr(0, begin == 0 ? 0 : begin - 1);
+  }
+  return false;
+}
+
+}  // namespace
 
 Ending Ending::Of(const JudgedPart& part) {
   static const LazyRE2 kCounted = {.pattern_ = R"(\nerrors that Verilator counted: (\d+)$)"};
@@ -93,6 +111,7 @@ Result<LastWords> LastWords::Of(const std::string& log, JudgedFiles& files) {
     if (!IsClosingLine(shown)) {
       words.text = line.substr(line.size() - std::min(line.size(), kMostBytesShown));
       words.end_offset = start + rest.size();
+      words.is_remark = EndsInRemark(rest);
       break;
     }
     words.has_aborted |= shown == "Aborting...";

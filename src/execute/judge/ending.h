@@ -24,6 +24,7 @@ struct LastWords {
   std::string text;  // Empty if there are none.
   std::uint64_t end_offset = 0;
   bool has_aborted = false;  // Verilator's "Aborting..." follows.
+  bool is_remark = false;    // They end a tool's warning, or a shell's note, which no test ends for.
   int status_of_recipe = 0;  // The highest that make gives after them.
 
   static Result<LastWords> Of(const std::string& log, JudgedFiles& files);

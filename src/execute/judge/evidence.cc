@@ -47,10 +47,23 @@ Finding ErrorAt(const LineSearch::Seen& line, std::string_view text) {
           .end_offset = line.end_offset};
 }
 
+// Icarus runs on after any other, such as $error's.
+bool MayEndIcarus(std::string_view error) {
+  static const LazyRE2 kEnd = {
+      .pattern_ = R"(^(?:FATAL|UVM_FATAL|SORRY|(?:VCD|FST|LXT2?) Error|(?:ERROR: [^:]+|\S+):\d+: \$[a-z]))",
+      .options_ = RE2::Latin1};
+  return RE2::PartialMatch(error, *kEnd);
+}
+
+bool TellsStatus(std::string_view error, const Objection& objection) {
+  if (!objection.subject.empty() || objection.sentence.contains(" was killed by ")) return false;
+  return !objection.sentence.starts_with("vvp ") || MayEndIcarus(error);
+}
+
 // Before cocotb 2, its log names a test without its module.
 bool Tells(std::string_view error, const Objection& objection) {
   const std::string_view subject = objection.subject;
-  if (subject.empty()) return true;
+  if (subject.empty()) return TellsStatus(error, objection);
   if (const std::size_t place = error.find(subject); place != std::string_view::npos) {
     const std::string_view rest = error.substr(place + subject.size());
     if (rest.empty() || rest.front() == ' ' || rest.front() == '!') return true;
@@ -61,12 +74,20 @@ bool Tells(std::string_view error, const Objection& objection) {
 }  // namespace
 
 Evidence::Evidence(const JudgedPart& part)
-    : part_(part), excuse_(part.excuse ? CompiledPattern(*part.excuse) : nullptr), untold_(part.objections) {}
+    : part_(part), excuse_(part.excuse ? CompiledPattern(*part.excuse) : nullptr), untold_(part.objections) {
+  // A script that expects a failure sends the simulator's text to a file that is not judged, and checks that itself.
+  std::erase_if(untold_, [&](const Objection& objection) {
+    return objection.subject.starts_with('>') && std::ranges::count(part.logs, objection.subject.substr(1)) == 0;
+  });
+  for (Objection& objection : untold_) {
+    if (objection.subject.starts_with('>')) objection.subject.clear();
+  }
+}
 
 bool Evidence::IsExcused(std::string_view text) const { return excuse_ && RE2::PartialMatch(text, *excuse_); }
 
 void Evidence::AddError(Finding error) {
-  std::erase_if(untold_, [](const Objection& objection) { return objection.subject.empty(); });
+  std::erase_if(untold_, [&](const Objection& objection) { return TellsStatus(error.text, objection); });
   if (errors_.size() < kMostErrors && !IsExcused(error.text)) errors_.push_back(std::move(error));
 }
 

@@ -94,8 +94,12 @@ class PartJudge {
     };
     const ErrorLines::Shown of_out = lines_.ShownIn(kStdoutLog);
     // A simulator that has closed its run may have been built, with warnings, by the same command.
-    const bool is_err_silent = err.text.empty() || of_out.has_summary || out.has_aborted;
-    return ends_with_error(err, lines_.ShownIn(kStderrLog)) || (ends_with_error(out, of_out) && is_err_silent);
+    const bool is_err_silent = err.text.empty() || (err.is_remark && (of_out.has_summary || out.has_aborted));
+    // Nothing says which stream spoke last, so a complaint that ends either may be the cause.
+    const bool has_out_complained =
+        out.end_offset > std::max(of_out.last_told, of_out.last_excused) && SpeaksOfTrouble(AsShown(out.text));
+    return (ends_with_error(err, lines_.ShownIn(kStderrLog)) && !has_out_complained) ||
+           (ends_with_error(out, of_out) && is_err_silent);
   }
 
   // Verilator ends a bench at $stop as at an error: it prints that line and "Aborting...", and then aborts or exits.

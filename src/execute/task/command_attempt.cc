@@ -236,7 +236,10 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
     result.reason += "; a test that needs no seed needs no seeds";
   }
   std::vector<JudgedPart::Objection> objections;
-  for (const auto& [subject, sentence] : outcome.objections) objections.push_back({subject, sentence});
+  const std::string in_folder = fmt::format(">{}/", test_.list()->commands->folder);
+  for (const auto& [subject, sentence] : outcome.objections) {
+    objections.push_back({subject.starts_with(in_folder) ? ">" + subject.substr(in_folder.size()) : subject, sentence});
+  }
   test_.set_objections(std::move(objections));
   TRY(test_.Conclude(result, blobs_));
   AddOutputModes(outcome.modes, test_.name(), blobs_.task(), result);

@@ -24,6 +24,16 @@ bool NamesSeed(const TestPart& test, std::string word) {
   return HasPlaceholder(word, kSeedPlaceholder);
 }
 
+// Its command as one text, without the name of the log that `vvp -l` writes.
+std::string WithoutLogOfIcarus(const TestPart& test) {
+  static const LazyRE2 kLog = {.pattern_ = R"((\bvvp(?: +[^\s;&|]+)*? +-[inNsv]*l) *[^\s;&|]+)",
+                               .options_ = RE2::Latin1};
+  std::string text;
+  for (const std::string& word : test.setup().command->words) text += word + " ";
+  if (test.rules_version() >= kRulesOfFindings) RE2::GlobalReplace(&text, *kLog, R"(\1)");
+  return text;
+}
+
 }  // namespace
 
 std::vector<std::string> CommandLineOf(const TestPart& test) {
@@ -50,9 +60,7 @@ std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& 
 }
 
 bool LacksItsSeed(const TestPart& test) {
-  const auto has_seed = [&](const std::string& word) { return NamesSeed(test, word); };
-  return test.setup().has_several_seeds && test.SeededTexts().empty() &&
-         std::ranges::none_of(test.setup().command->words, has_seed);
+  return test.setup().has_several_seeds && test.SeededTexts().empty() && !NamesSeed(test, WithoutLogOfIcarus(test));
 }
 
 bool HasSeedOnlyInPlusargs(const TestPart& test) {
@@ -63,7 +71,7 @@ bool HasSeedOnlyInPlusargs(const TestPart& test) {
   };
   const auto is_plusarg = [](const std::string& text) { return text.starts_with('+'); };
   return test.setup().has_several_seeds && std::ranges::all_of(test.SeededTexts(), is_plusarg) &&
-         std::ranges::none_of(test.setup().command->words, has_it_elsewhere);
+         !has_it_elsewhere(WithoutLogOfIcarus(test));
 }
 
 std::vector<std::string> LogGlobsOf(const TestPart& test, std::string_view prefix) {

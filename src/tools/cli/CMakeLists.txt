@@ -12,7 +12,7 @@ add_executable(tine
   coverage_command.cc kept_tests.cc ranked_lists.cc
   dashboard_command.cc
   debug_command.cc
-  delivery.cc earlier_results.cc folder_coverage.cc out_folder.cc provenance.cc receipt.cc
+  delivery.cc earlier_results.cc folder_coverage.cc out_folder.cc provenance.cc receipt.cc refusals.cc
   direct_run.cc
   doctor_command.cc
   environment_flag.cc

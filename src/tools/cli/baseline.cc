@@ -17,16 +17,32 @@ bool IsSameBench(const RunSummary& one, const RunSummary& other) {
   return one.name == other.name && (one.place == other.place || one.place == 0 || other.place == 0);
 }
 
-// Of the job's finished runs, oldest first: the last, or all of them if it has only a default name.
-Result<std::vector<RunSummary>> ListLastRuns(RunService& service, const RunSummary& run) {
-  const RunService::Wanted wanted = run.place == 0
-                                        ? RunService::Wanted{.last_before = {{run.job_key(), LastRuns::Time::max()}}}
-                                        : RunService::Wanted{.user = run.user, .name = run.name};
+// Of the job's finished runs before that time, oldest first: the last, or all of them if it has only a default name.
+Result<std::vector<RunSummary>> ListLastRuns(RunService& service, const RunSummary& run, LastRuns::Time before) {
+  const RunService::Wanted wanted = run.place == 0 ? RunService::Wanted{.last_before = {{run.job_key(), before}}}
+                                                   : RunService::Wanted{.user = run.user, .name = run.name};
   std::vector<RunSummary> runs = TRY(service.ListSome(wanted)).runs;
-  std::erase_if(runs,
-                [&](const RunSummary& other) { return other.job_key() != run.job_key() || !IsFinished(other.status); });
+  std::erase_if(runs, [&](const RunSummary& other) {
+    return other.job_key() != run.job_key() || !IsFinished(other.status) || other.submit_time >= before;
+  });
   std::ranges::sort(runs, {}, &RunSummary::submit_time);
   return runs;
+}
+
+// Another bench may have the same place, from a folder of its own.
+const RunSummary& LastOf(const std::vector<RunSummary>& earlier, const RunSummary& run) {
+  const auto own = std::ranges::find(earlier.rbegin(), earlier.rend(), run.origin, &RunSummary::origin);
+  return own == earlier.rend() ? earlier.back() : *own;
+}
+
+// That run, or the last before it, unless runs that have an answer and no gate lie between.
+Result<std::optional<RunSummary>> FindFailedGate(RunService& service, const RunSummary& run, RunSummary last) {
+  while (!last.is_gate && !IsAnswer(last.status)) {
+    const std::vector<RunSummary> earlier = TRY(ListLastRuns(service, run, last.submit_time));
+    if (earlier.empty()) return std::nullopt;
+    last = LastOf(earlier, run);
+  }
+  return last.is_gate && last.status != RunStatus::kOk ? std::optional(std::move(last)) : std::nullopt;
 }
 
 }  // namespace
@@ -85,14 +101,12 @@ Result<std::optional<RunId>> Baseline::ChooseFor(RunService& service, const RunS
   Apply(run, /*is_alone=*/true);
   if (run.baseline || !spec.is_gate) return run.baseline;
 
-  const std::vector<RunSummary> earlier = TRY(ListLastRuns(service, run));
+  const std::vector<RunSummary> earlier = TRY(ListLastRuns(service, run, LastRuns::Time::max()));
   if (earlier.empty()) return std::nullopt;
-  // Another bench may have the same place, from a folder of its own.
-  const auto own = std::ranges::find(earlier.rbegin(), earlier.rend(), run.origin, &RunSummary::origin);
-  const RunSummary& last = own == earlier.rend() ? earlier.back() : *own;
-  if (!last.is_gate || last.status == RunStatus::kOk) {
-    return last.id == earlier.back().id ? std::nullopt : std::optional(last.id);
-  }
+  const RunSummary& latest = LastOf(earlier, run);
+  const std::optional<RunSummary> gate = TRY(FindFailedGate(service, run, latest));
+  if (!gate) return latest.id == earlier.back().id ? std::nullopt : std::optional(latest.id);
+  const RunSummary& last = *gate;
   Result<RunTests> tried = ReadUnpassedTests(service, last);
   const bool was_let_through = last.status == RunStatus::kFailed && tried && !tried->tests.empty() &&
                                MarkNewFailures(service, {&*tried, 1}) && HasNothingNew(tried->tests);

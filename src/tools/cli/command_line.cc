@@ -6,6 +6,7 @@
 #include "base/level.h"
 #include "cluster/config/local_cluster.h"
 #include "tools/cli/earlier_results.h"
+#include "tools/cli/refusals.h"
 
 namespace tine {
 namespace {
@@ -65,7 +66,9 @@ ExitCode CommandLine::Run(int argc, char** argv) {
     root_.exit(help);
     return ExitCode::kOk;
   } catch (const CLI::ParseError& error) {
-    std::cerr << fmt::format("tine: {}; see `{} --help`\n", error.what(), DeepestCommand(root_));
+    const Error refusal = {.kind = ErrorKind::kBadInput,
+                           .message = fmt::format("{}; see `{} --help`", error.what(), DeepestCommand(root_))};
+    std::cerr << fmt::format("tine: {}\n", RecordRefusedCommand({argv + 1, dashes}, refusal).message);
     if (const Result<> discarded = DiscardReportsOfRefusedCommand({argv + 1, dashes}); !discarded) {
       std::cerr << fmt::format("tine: {}\n", discarded.error().message);
     }

@@ -12,6 +12,7 @@
 #include "tools/cli/earlier_results.h"
 #include "tools/cli/job.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/refusals.h"
 #include "tools/cli/output_files.h"
 #include "tools/cli/tool_warning.h"
 #include "tools/client/interruption.h"
@@ -95,24 +96,14 @@ void WarnIfPrivate(const Job& job, const std::string& cluster) {
                   Quoted(job.private_file()->native())));
 }
 
-Result<RunId> SubmitRefusal(const JobFlags& flags, const Error& error, RunService& service) {
-  Job refusal = TRY(Job::Prepare(RefusalOf(flags, error), service));
-  TRY(refusal.Store(service, /*attended=*/false));
-  return refusal.Submit(service);
-}
-
-// A night's script may not look at the exit code, and its night must not be green without this job.
 Result<Job> Prepare(const Flags& flags, RunService& service) {
   Result<Job> job = Job::Prepare(flags.job, service);
   if (job) {
     WarnIfToolsCannotStart(flags.job.program, flags.cluster);
     WarnIfPrivate(*job, flags.cluster);
     for (const std::string& warning : job->warnings()) Console().Say("tine: warning: " + OneLine(warning));
-  } else if (!flags.job.night.empty() && job.error().kind != ErrorKind::kUnavailable) {
-    if (const Result<RunId> run = SubmitRefusal(flags.job, job.error(), service)) {
-      job.error().message +=
-          fmt::format("\nthe night has that as a run that fails, until `tine rm {}`", ToString(*run));
-    }
+  } else if (job.error().kind != ErrorKind::kUnavailable) {
+    return std::unexpected(RecordRefusal(flags.job, job.error(), service));
   }
   return job;
 }
@@ -123,7 +114,9 @@ Result<ExitCode> Run(const Flags& flags) {
   Job job = TRY(Prepare(flags, *service));
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
-  TRY(PrepareDestinations(destinations));
+  if (const Result<> prepared = PrepareDestinations(destinations); !prepared) {
+    return std::unexpected(RecordRefusal(flags.job, prepared.error(), *service));
+  }
   Console console;
   std::optional<Interruption> interruption;
   if (flags.cluster.empty() && flags.nodes) {

@@ -38,9 +38,9 @@ std::vector<fs::path> NearestNames(const fs::path& folder, bool follows_links) {
   return names;
 }
 
-// No bench reads what it was built from, and a job is smaller without those names.
+// No bench reads what it was built from, and a job is smaller without those names. A .v may be a memory's image.
 bool IsOfBuild(const fs::path& name) {
-  static const LazyRE2 kEnding = {.pattern_ = R"(\.(?:[acdhov]|cc|cpp|hpp|gch|mk|sv|svh|vh))"};
+  static const LazyRE2 kEnding = {.pattern_ = R"(\.(?:[acdho]|cc|cpp|hpp|gch|mk|sv|svh|vh))"};
   return RE2::FullMatch(name.extension().native(), *kEnding);
 }
 

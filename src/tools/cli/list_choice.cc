@@ -134,7 +134,7 @@ Result<> ChooseFailed(const ListFile& file, const TestChoice& choice, std::vecto
                 file.path.native(), Quoted(*gone));
   }
   if (!tests.empty()) return {};
-  return Fail(ErrorKind::kBadInput, "--failed-in chooses no test: none{} failed in that run; leave the flag out",
+  return Fail(ErrorKind::kBadInput, "{}: none{} failed in that run; leave the flag out", kNothingToRetry,
               choice.globs.empty() ? "" : " that matches --only");
 }
 

@@ -18,6 +18,9 @@ struct TestChoice {
   double seed_multiplier = 1;                  // For each `seeds` that is a count.
 };
 
+// The error begins with this if --failed-in leaves no test.
+inline constexpr std::string_view kNothingToRetry = "--failed-in chooses no test";
+
 struct ChosenTest {
   std::string name;
   std::uint32_t seed = 0;

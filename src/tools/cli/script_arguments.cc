@@ -34,6 +34,7 @@ bool MayEndHereDocument(std::string_view script) {
 struct SimpleCommand {
   std::string joint;    // What joins it to the one before, such as | or &&.
   std::string program;  // Without its folder.
+  std::string verb;     // The word after that.
   std::size_t end = 0;  // Its place in the script.
 };
 
@@ -53,6 +54,7 @@ std::vector<SimpleCommand> CommandsOf(std::string_view script) {
     }
     SimpleCommand& command = commands.back();
     command.end = script.size() - rest.size();
+    if (!command.program.empty() && command.verb.empty()) command.verb = word;
     if (re2::StringPiece start(word); command.program.empty() && !RE2::Consume(&start, *kNoProgram)) {
       command.program = word.substr(word.rfind('/') + 1);
     }
@@ -63,7 +65,9 @@ std::vector<SimpleCommand> CommandsOf(std::string_view script) {
 
 bool IsSimulator(const SimpleCommand& command) {
   static const LazyRE2 kName = {.pattern_ = R"(vvp|ghdl|nvc|simv|V\w+)"};
-  return RE2::FullMatch(command.program, *kName);
+  static const LazyRE2 kBuild = {.pattern_ = R"(ghdl (?:-[aeims]|analy[sz]e|elaborate|import|make|syntax))"};
+  const bool only_builds = RE2::FullMatch(command.program + " " + command.verb, *kBuild);
+  return RE2::FullMatch(command.program, *kName) && !only_builds;
 }
 
 // One that a script runs after its simulator, to look at what that wrote or to tidy up.

@@ -99,7 +99,9 @@ long OpenAt(int folder, const char* path, int flags, mode_t mode) {
   if (std::ranges::none_of(kHostsFolders, [&](std::string_view top) { return name.starts_with(top); })) {
     WarnOfUnopened(name, static_cast<int>(-result));
     const bool is_to_read = (flags & O_CREAT) == 0 && (flags & O_ACCMODE) != O_WRONLY;
-    if (result == -ENOENT && is_to_read) NoteUnread(name);
+    // So does std::filesystem::remove_all open what it is to remove.
+    const bool is_to_clear = (flags & O_DIRECTORY) != 0 && (flags & O_NOFOLLOW) != 0;
+    if (result == -ENOENT && is_to_read && !is_to_clear) NoteUnread(name);
   }
   return result;
 }

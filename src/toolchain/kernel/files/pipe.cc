@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 #include <bit>
 #include <deque>
+#include <set>
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/process/calls.h"
 
@@ -28,6 +29,7 @@ struct Pipe {
   int readers = 0, writers = 0;
   std::uint64_t readers_ever = 0, writers_ever = 0;
   WakeupCounts wakeups;
+  std::set<int> consumers;  // The processes that have read it, by themselves or through a descendant.
 };
 
 class PipeEnd : public File {
@@ -52,6 +54,8 @@ class PipeEnd : public File {
 
   CallResult Read(Buffers& to, Offset /*offset*/) override {
     if (to.wanted() == 0) return 0;
+    const Process* reader = &ThisProcess();
+    while (reader != nullptr && pipe_->consumers.insert(reader->id).second) reader = reader->parent;
     if (pipe_->pages.empty()) return pipe_->writers > 0 ? Error(EAGAIN) : CallResult(0);
     TRY(to.Limit(1));
     if (pipe_->is_full()) ++pipe_->wakeups.output;
@@ -129,6 +133,11 @@ std::string PeekAtPipe(const File& file, std::uint64_t most) {
   for (const Pipe::Page& page : static_cast<const PipeEnd&>(file).pipe().pages)
     bytes += std::string_view(page.bytes).substr(page.taken, most - bytes.size());
   return bytes;
+}
+
+bool IsInputOf(const File& file, int process) {
+  const Pipe& pipe = static_cast<const PipeEnd&>(file).pipe();
+  return !pipe.pages.empty() || pipe.consumers.contains(process);
 }
 
 std::uint64_t RoomInPipe(const File& file) {

@@ -11,6 +11,8 @@ CallResult Pipe2(Address numbers, int flags);
 // The first bytes in a pipe, which stay there; and how many more it surely takes.
 std::string PeekAtPipe(const File& file, std::uint64_t most);
 std::uint64_t RoomInPipe(const File& file);
+// Whether that process or a descendant has read the pipe, or may yet read what it holds.
+bool IsInputOf(const File& file, int process);
 // F_GETPIPE_SZ and F_SETPIPE_SZ.
 CallResult ControlPipeSize(File& file, int request, std::uint64_t size);
 

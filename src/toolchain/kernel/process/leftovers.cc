@@ -4,6 +4,7 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/file.h"
+#include "toolchain/kernel/files/pipe.h"
 #include "toolchain/kernel/process/process.h"
 
 namespace tine::kernel {
@@ -29,11 +30,12 @@ const File* FileAt(Process& process, int number) {
 }
 
 // It reads a pipe that nobody can write to any more, as the checker of `./simulate | tee >(./check)` does. So it is
-// finishing its work, where a server or a watchdog would go on for ever.
+// finishing its work, where a server or a watchdog would go on for ever. Those may merely have inherited one.
 bool IsChecker(Process& process) {
   for (int number = 0; number < process.descriptors.end(); ++number) {
     const File* const file = FileAt(process, number);
-    if (file != nullptr && file->kind() == File::Kind::kPipe && (file->Events() & POLLHUP) != 0) return true;
+    if (file == nullptr || file->kind() != File::Kind::kPipe) continue;
+    if ((file->Events() & POLLHUP) != 0 && IsInputOf(*file, process.id)) return true;
   }
   return false;
 }

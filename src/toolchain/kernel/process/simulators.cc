@@ -122,21 +122,33 @@ void CheckCocotbsResults(Process& process, Nanoseconds began) {
   if (results.tests_run == 0) Object(Text("cocotb ran no test, by its ", BaseName(name)));
 }
 
-// A script that expects a failure sends the simulator's text to a file, and checks that itself.
-bool PrintsToFile(Process& process) {
+// The subject of an objection to its status: ">" and the file that has its text, if one has. Only the judge knows
+// whether that is one of the test's logs.
+std::string SubjectOfStatus(Process& process) {
   const Result<Descriptors::Slot*> slot = process.descriptors.Find(1);
-  return slot && S_ISREG((*slot)->file->inode()->mode);
+  if (!slot || !S_ISREG((*slot)->file->inode()->mode)) return "";
+  const std::string path = (*slot)->file->inode()->Path();
+  return path.contains('\n') ? ">" : Text(">", path);
 }
 
 void CheckStatus(const Simulator& simulator, int wait_status) {
   constexpr std::array kCrashes = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
-  if (WIFSIGNALED(wait_status) && std::ranges::count(kCrashes, WTERMSIG(wait_status)) > 0) {
-    Object(Text(simulator.name, " was killed by ", SignalName(WTERMSIG(wait_status))));
-  } else if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == 1 && simulator.exits_at_stop) {
-    if (!PrintsToFile(ThisProcess())) Object("", "vvp ended at $stop, or at an error");
-  } else if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) != 0 && !PrintsToFile(ThisProcess()) &&
-             ThisProcess().id != kFirstProcessId) {
-    Object("", Text(simulator.name, " exited with status ", WEXITSTATUS(wait_status)));
+  const std::string subject = SubjectOfStatus(ThisProcess());
+  const bool is_first = ThisProcess().id == kFirstProcessId;
+  if (WIFSIGNALED(wait_status)) {
+    const int signal = WTERMSIG(wait_status);
+    const std::string sentence = Text(simulator.name, " was killed by ", SignalName(signal));
+    // A script may kill a simulator that has served it. Then, as at $stop, a `pass` or an `expect` decides.
+    const bool is_cut_short = signal == SIGPIPE || (launch().options & abi::command::kSeesStops) != 0;
+    if (std::ranges::count(kCrashes, signal) > 0) {
+      Object(sentence);
+    } else if (is_cut_short && !is_first) {
+      Object(subject.empty() ? sentence : subject, sentence);
+    }
+  } else if (WEXITSTATUS(wait_status) == 1 && simulator.exits_at_stop) {
+    Object(subject, "vvp ended at $stop, or at an error");
+  } else if (WEXITSTATUS(wait_status) != 0 && !is_first) {
+    Object(subject, Text(simulator.name, " exited with status ", WEXITSTATUS(wait_status)));
   }
 }
 
