@@ -166,6 +166,20 @@ def test_a_warning_to_the_batch_shell_reaches_only_a_command_that_catches_it(slu
     assert (tmp_path / "ended").exists(), (tmp_path / "log").read_text()
 
 
+@pytest.mark.parametrize("trap", ["", pytest.param("trap 'touch warned' USR1", marks=pytest.mark.xfail(
+    strict=True, reason="H3760: its own handler cannot be told from the one that bash sets for its trap on EXIT"))])
+def test_a_bash_script_with_a_trap_on_exit_outlasts_a_warning(trap, slurm, tmp_path):
+    """H3760"""
+    (tmp_path / "night.sh").write_text(f"trap 'true' EXIT\n{trap}\ntouch began; until [ -e go ]; do sleep 0.1; done; tine ls && touch ended")
+    job = slurm("sbatch", "--parsable", "--nodes", 1, "--output", "log", "--wrap", "exec tine-slurm night bash night.sh").stdout.strip()
+    wait_until((tmp_path / "began").exists, "the command has begun")
+    assert slurm("scancel", "--batch", "--signal", "USR1", job).returncode == 0
+    wait_until(lambda: "SIGUSR1" in (tmp_path / "log").read_text() or (tmp_path / "warned").exists(), "the warning has come")
+    (tmp_path / "go").touch()
+    wait_until(lambda: not slurm("squeue", "--noheader").stdout, "the job has ended")
+    assert (tmp_path / "ended").exists() and (tmp_path / "warned").exists() == bool(trap), (tmp_path / "log").read_text()
+
+
 def test_each_job_of_an_array_has_only_its_own_hosts(slurm, tmp_path):
     """H3307"""
     wait = "touch began$SLURM_ARRAY_TASK_ID; until [ -e began1 ] && [ -e began2 ]; do sleep 0.1; done"

@@ -205,6 +205,13 @@ int main(int, char** argv) {
     if (ftruncate(file, 5) != 0) return 1;
     msync(memcpy(mmap(nullptr, 5, PROT_WRITE | PROT_READ, MAP_SHARED, file, 0), "last\n", 5), 5, MS_SYNC);
   }
+  if (what == "page" || what == "unsynced") {
+    const int file = open("sim.log", O_RDWR | O_CREAT, 0666);
+    if (ftruncate(file, 4 * 4096) != 0) return 1;
+    char* const page = (char*)mmap(nullptr, 3 * 4096, PROT_WRITE | PROT_READ, MAP_SHARED, file, 4096) + 4096;
+    memcpy(page, "last\n", 5);
+    if (what == "page") msync(page, 5, MS_ASYNC);
+  }
   puts("done"), fflush(stdout);
   if (what == "clock") printf("at %ld\n", std::chrono::system_clock::now().time_since_epoch().count()), fflush(stdout);
   if (what == "clock") close(creat("wave.vcd", 0666));
@@ -228,9 +235,20 @@ def test_a_stopped_test_keeps_a_stdout_log_of_its_own(tine, compile_program, tmp
     assert files_after_cancel(tine, compile_program(SAYS_AND), tmp_path, "own")["one/stdout.log.own"] == b"own\n"
 
 
-@pytest.mark.xfail(strict=True, reason="W3547: a look does not see what was written through a mapping")
 def test_a_stopped_bench_keeps_what_it_had_synced_through_a_mapping(tine, compile_program, tmp_path):
+    """W3547"""
     assert files_after_cancel(tine, compile_program(SAYS_AND), tmp_path, "map")["one/sim.log"] == b"last\n"
+
+
+def test_a_stopped_bench_keeps_a_synced_page_from_the_middle_of_a_mapping(tine, compile_program, tmp_path):
+    """W3547"""
+    kept = files_after_cancel(tine, compile_program(SAYS_AND), tmp_path, "page")["one/sim.log"]
+    assert kept == bytes(2 * 4096) + b"last\n".ljust(2 * 4096, b"\0")
+
+
+@pytest.mark.xfail(strict=True, reason="W3547: a look does not see what was written through a mapping and not synced")
+def test_a_stopped_bench_keeps_what_it_had_stored_to_a_mapping(tine, compile_program, tmp_path):
+    assert files_after_cancel(tine, compile_program(SAYS_AND), tmp_path, "unsynced")["one/sim.log"].strip(b"\0") == b"last\n"
 
 
 def test_gdb_reaches_all_that_a_cancelled_test_had_printed(tine, compile_program, tmp_path):

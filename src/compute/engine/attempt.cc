@@ -56,6 +56,9 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   if (std::optional<ViewOfTest> left = window_.TakeLastWords(); left && can_be_looked_at() && !has_last_words_) {
     site_->stopped_tests.AddLastWords(id().task.number(), *std::move(left));
   }
+  if (answer && can_be_looked_at() && start_.ticket->level.value_or(kLevelOfFindings) >= kLevelOfFindings) {
+    site_->stopped_tests.NoteEnded(id().task.number());
+  }
   is_under_way_ = false;
   window_.Close();
   if (const Error* why = why_it_gave_way_; why != nullptr && !answer) {

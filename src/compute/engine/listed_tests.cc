@@ -46,7 +46,9 @@ ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, c
       views.emplace(test, *std::move(view));
     }
   }
-  return is_abort ? stopped.Parting() : views;
+  if (is_abort) views = stopped.Parting();
+  if (look.kind == TestLook::Kind::kParting) stopped.AddJustEnded(only, views);
+  return views;
 }
 
 void Driver::StopTest(const std::shared_ptr<Site>& site, const std::shared_ptr<Attempt>& attempt) {

@@ -15,6 +15,7 @@ constexpr std::uint64_t kMostBytesOfCancelled = 4 << 20;
 // Of the parting looks at all tests together. No reply of a worker's may be over 128 MiB.
 constexpr std::uint64_t kMostPartingBytes = 96 << 20;
 constexpr auto kPatienceWithWholeFiles = 20s;
+constexpr auto kPatienceWithResults = 5s;
 constexpr std::uint64_t kBytesAhead = 2 * TestLook::kMostBytes;
 constexpr int kPauseToCounting = 50;
 
@@ -35,6 +36,13 @@ Result<TestReply> LookAtEnded(LedRun& run, std::uint32_t test, const TestLook& l
         size, TRY(reader.ReadRange(offset, std::min(size - offset, look.most_bytes / look.offsets.size())))};
   }
   return TestReply{.view = std::move(view), .has_ended = true};
+}
+
+// See StoppedTests::NoteEnded.
+bool HasJustEnded(const ViewOfTest& view) { return view.test.empty(); }
+
+void AwaitResult(const LedRun& run, std::uint32_t test, Clock::time_point give_up, const std::stop_token& stop = {}) {
+  while (run.FindNodeOfTest(test) && Clock::now() < give_up && Sleep(2ms, stop)) continue;
 }
 
 }  // namespace
@@ -152,7 +160,9 @@ Result<bool> RunningTests::Cancel(std::uint32_t test, const std::string& user) {
     // that.
     Look(test, {.kind = TestLook::Kind::kEnds, .most_bytes = kChunkBytes});
     const TestLook look{.kind = TestLook::Kind::kParting, .most_bytes = kMostBytesOfCancelled};
-    Cancellation left = TRY(Complete(test, Look(test, look).value_or(ViewOfTest())));
+    std::optional<ViewOfTest> parting = Look(test, look);
+    if (parting && HasJustEnded(*parting)) AwaitResult(run_, test, Clock::now() + kPatienceWithResults);
+    Cancellation left = TRY(Complete(test, std::move(parting).value_or(ViewOfTest())));
     left.user = user;
     entry = EntryOf(left);
     if (!run_.CancelTest(test)) return false;
@@ -186,7 +196,13 @@ void RunningTests::TakePartingLooks(std::span<const NodeId> nodes, const std::st
   for (const ChildState& child : run_.Observe().children) {
     if (const auto node = child.has_ended ? std::nullopt : run_.FindNodeOfTest(child.number)) all.insert(*node);
   }
-  KeepParting(Part(hooks_.look, std::vector(all.begin(), all.end()), run_.progress().running, hooks_.level, stop));
+  ViewsOfTests views =
+      Part(hooks_.look, std::vector(all.begin(), all.end()), run_.progress().running, hooks_.level, stop);
+  const Clock::time_point give_up = Clock::now() + kPatienceWithResults;
+  for (const auto& [test, view] : views) {
+    if (HasJustEnded(view)) AwaitResult(run_, test, give_up, stop);
+  }
+  KeepParting(std::move(views));
 }
 
 // The first look is quick, and needs no disk. So it is what a test leaves if its whole files cannot be saved.
@@ -209,6 +225,7 @@ ViewsOfTests RunningTests::Part(const LookOn& look, std::span<const NodeId> node
 }
 
 void RunningTests::KeepParting(ViewsOfTests views) {
+  std::erase_if(views, [](const auto& view) { return HasJustEnded(view.second); });
   const MutexLock lock(mutex_);
   has_parted_ = true;
   parting_.merge(views);

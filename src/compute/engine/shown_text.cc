@@ -14,7 +14,6 @@ namespace {
 // A multiple of a chunk, so that the pieces of a log that is read from its start share their blobs with the whole.
 constexpr std::uint64_t kSealedBytes = 16 * kChunkBytes;
 constexpr std::uint64_t kMostUnsealedBytes = 16 << 20;  // Of all tests together.
-constexpr std::size_t kMostGaps = 1024;                 // Of one log. Only a page leaves any.
 // A cancellation stays in the memory of the lead and of the input log's replicas until the run ends.
 constexpr std::uint64_t kMostBytesOfCancellation = 32 << 20;
 
@@ -106,11 +105,6 @@ std::optional<ShownText::Version> ShownText::Add(std::uint32_t number, const Tes
     if (!Insert(log.pieces, *offset, part.bytes)) continue;
     test.version = ++last_version_;
     test.is_saved = false;
-    std::vector<std::uint64_t> alone;
-    for (std::uint64_t end = 0; const auto& [start, piece] : log.pieces) {
-      if (start > std::exchange(end, start + piece.size()) && !log.pieces.contains(end)) alone.push_back(start);
-    }
-    if (alone.size() > kMostGaps) log.pieces.erase(alone[alone.size() / 2]);
   }
   if (!has_bytes || tests_[number].is_saved) return std::nullopt;
   return tests_[number].version;

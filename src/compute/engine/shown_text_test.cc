@@ -134,6 +134,20 @@ TEST_F(ShownTextTest, TheEndThatAPageShowedIsKept) {
   EXPECT_EQ(Kept(shown, ViewOf(kLog, 5, "start")), "start" + TestText::DescribeGap(995) + "end");
 }
 
+TEST_F(ShownTextTest, EveryEndThatAPageShowedAllNightIsKept) {
+  std::mt19937_64 random(1);
+  const std::string text = RandomText(random, 30'000);
+  ShownText shown = Fresh();
+  schedule::Indexes known;
+  for (std::size_t offset = 5; offset < text.size(); offset += 10) {
+    Show(shown, 0, text, offset, 5);
+    known.add(schedule::Interval(offset, offset + 5));
+  }
+  ShownText of_next_lead = Fresh();
+  ASSERT_TRUE(of_next_lead.Load(shown.Write({}, *store_).value(), *store_));
+  EXPECT_TRUE(Kept(of_next_lead, {}) == KnownOf(text, known));
+}
+
 TEST_F(ShownTextTest, AFileThatWasWrittenAgainIsNeverMixedWithWhatItHad) {
   ShownText shown = Fresh();
   Show(shown, 0, "the first text", 0, 14, "sim.log");

@@ -14,6 +14,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kLately{15};
 constexpr std::size_t kMostLastWords = 32;
 constexpr std::chrono::seconds kPatienceWithLastWords{1};
+constexpr std::size_t kMostJustEnded = 1024;
 
 }  // namespace
 
@@ -69,6 +70,19 @@ ViewsOfTests StoppedTests::Parting() const {
     std::erase_if(view.files, [](const auto& file) { return file.first != kStdoutLog && file.first != kStderrLog; });
   }
   return views;
+}
+
+void StoppedTests::NoteEnded(std::uint32_t test) {
+  const MutexLock lock(mutex_);
+  ended_.emplace_back(test, Clock::now());
+  if (ended_.size() > kMostJustEnded) ended_.pop_front();
+}
+
+void StoppedTests::AddJustEnded(std::optional<std::uint32_t> only, ViewsOfTests& views) const {
+  const MutexLock lock(mutex_);
+  for (const auto& [test, ended] : ended_) {
+    if (only.value_or(test) == test && Clock::now() - ended < kLately) views.try_emplace(test);
+  }
 }
 
 ViewsOfTests StoppedTests::Whole(std::uint64_t epoch, const Save& save) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 
 #include "base/mutex.h"
 #include "execute/task/test_window.h"
@@ -21,6 +22,11 @@ class StoppedTests {
   std::shared_ptr<void> ExpectLastWords() const { return expected_; }
   ViewsOfTests Parting() const;
 
+  // A test that has just ended can no longer be looked at, and its lead may not have its result yet. So a parting look
+  // gets a view with no name for it, by which the lead knows to wait.
+  void NoteEnded(std::uint32_t test);
+  void AddJustEnded(std::optional<std::uint32_t> only, ViewsOfTests& views) const;
+
   // TestLook::Kind::kWhole of each whose parting look was partial. It never blocks. `save` is called with each test's
   // files once they are all there, and again for each later `epoch`.
   using Save = std::function<void(std::uint32_t test, std::vector<FileRef> files)>;
@@ -40,6 +46,7 @@ class StoppedTests {
   const std::shared_ptr<int> expected_ = std::make_shared<int>();  // Each other owner is one that is expected.
   mutable Mutex mutex_;
   std::map<std::uint32_t, Test> tests_ GUARDED_BY(mutex_);
+  std::deque<std::pair<std::uint32_t, std::chrono::steady_clock::time_point>> ended_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine::engine

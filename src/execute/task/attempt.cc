@@ -72,10 +72,7 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   while (stop) {
     if (host_.IsParked()) stop = TRY(StandStill(*std::move(stop)));
     Result<std::optional<Stop>> next = Dispatch(TRY(CheckpointIfDue(TRY(AnswerLooks(*std::move(stop))))));
-    // After any other error its memory may be in no state to be read.
-    if (!next && next.error().code == ErrorCode::kToolUnfit && window_ != nullptr && !rollback_.is_active()) {
-      window_->LeaveLastWords(std::bind_front(&Attempt::View, this));
-    }
+    if (!next) LeaveLastWords(next.error());
     stop = TRY(std::move(next));
   }
   ExplainFailedBoot();

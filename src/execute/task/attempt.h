@@ -120,6 +120,9 @@ class Attempt {
   void AnswerLooks();
   Result<Stop> AnswerLooks(Stop stop);
   Result<ViewOfTest> View(const TestLook& look);
+  Result<ViewOfTest> ViewEnded(const TestLook& look);
+  // For an attempt that fails by itself.
+  void LeaveLastWords(const Error& why);
 
   // In attempt_coverage.cc: the parts of the root, and of a task that sums.
   Result<> SumCoverage(ByteView reports_of_tests);

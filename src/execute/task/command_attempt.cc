@@ -73,6 +73,8 @@ Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheck
   const CommandOutcome outcome = TRY(ran);
   if (is_parting_ && outcome.ending == Ending::kTimedOut) return std::unexpected(Part(stop));
   TRY(LogTimeout(outcome));
+  is_judged_ = true;
+  test_.WatchWhileJudged(window_, std::bind_front(&CommandAttempt::View, this, std::nullopt), stop);
   TaskResult result = TRY(Conclude(outcome));
   TRY(host_.log().Commit());
   return result;
@@ -197,7 +199,7 @@ Result<ViewOfTest> CommandAttempt::View(std::optional<std::uint64_t> is_paused_a
   ViewOfTest view = TRY(files.View(look));
   if (!is_timeout_open_ || !NeedsCommit(look, view)) return view;
   if (is_paused_at) TRY(FollowTimeout(TimeoutMark{.slices = *is_paused_at}));
-  if (!is_paused_at || (logged_.stops_at_next && logged_.slices < *is_paused_at)) {
+  if (!is_judged_ && (!is_paused_at || (logged_.stops_at_next && logged_.slices < *is_paused_at))) {
     return Fail(ErrorKind::kUnavailable, "it may be timed out sooner");
   }
   TRY(host_.log().Commit());

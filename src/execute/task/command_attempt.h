@@ -75,6 +75,7 @@ class CommandAttempt final : private CommandHost {
   TimeoutMark logged_;            // The latest.
   bool is_timeout_open_ = false;  // As it began, the log did not say whether it is stopped.
   TestWindow* const window_ = host_.test_window();
+  bool is_judged_ = false;  // It has ended, and its log has how.
   bool is_parting_ = false;
   std::string passed_names_;
   bool has_met_seed_ = false;

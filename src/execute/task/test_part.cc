@@ -208,6 +208,21 @@ Result<JudgedPart> TestPart::PartThatEnded(const TaskResult& result) {
                     .has_own_evidence = HasOwnEvidence()};
 }
 
+void TestPart::WatchWhileJudged(TestWindow* window, TestWindow::Viewer viewer, std::stop_token stop) {
+  window_ = window;
+  viewer_ = std::move(viewer);
+  stop_ = std::move(stop);
+}
+
+Result<> TestPart::WhileJudged(std::span<const std::pair<std::string, std::string>> moved) {
+  if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "the attempt has been stopped");
+  if (window_ == nullptr || !window_->is_asked()) return {};
+  text_.TakeBackOutputs(moved);
+  window_->Answer(viewer_);
+  TRY(text_.MakeOutputs());
+  return {};
+}
+
 Result<Judgement> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blobs) {
   const JudgedPart part = TRY(PartThatEnded(result));
   TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_, .of_before = of_before_};
@@ -215,7 +230,8 @@ Result<Judgement> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blob
   logs.unwritten.clear();
   const auto moved = TRY(text_.MakeOutputs());
   for (const auto& [log, kept_as] : moved) logs.FollowMove(log, kept_as);
-  Judgement judged = TRY(JudgeTest(part, WithoutEvidence(setup()), logs, rules_version(), files_, blobs));
+  const auto meanwhile = [&] { return WhileJudged(moved); };
+  Judgement judged = TRY(JudgeTest(part, WithoutEvidence(setup()), logs, rules_version(), files_, blobs, meanwhile));
   text_.TakeBackOutputs(moved);
   return judged;
 }
@@ -231,12 +247,16 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judg
   if (needs_evidence) TRY(logs.Find(files_));
   if (!step_.empty()) logs.unwritten.clear();  // Another part may write them.
   std::vector<std::string> notes;
-  for (const auto& [log, kept_as] : TRY(text_.MakeOutputs())) {
+  const auto moved = TRY(text_.MakeOutputs());
+  for (const auto& [log, kept_as] : moved) {
     notes.push_back(fmt::format("a test's text is its {0}, so the {0} that it made is kept as {1}", log, kept_as));
     logs.FollowMove(log, kept_as);
   }
   if (!needs_evidence) TRY(logs.Find(files_));
-  if (judged.may_go_on) judged.Add(TRY(JudgeTest(std::move(part), setup(), logs, rules_version(), files_, blobs)));
+  if (judged.may_go_on) {
+    const auto meanwhile = [&] { return WhileJudged(moved); };
+    judged.Add(TRY(JudgeTest(std::move(part), setup(), logs, rules_version(), files_, blobs, meanwhile)));
+  }
   if (const Warning* seeds = transcriber_.FindWarning(abi::Warn::Kind::kSeeds); seeds != nullptr && !judged.reason) {
     judged = JudgementOf({.kind = Finding::Kind::kNoEvidence, .text = seeds->text}, waivers(), test_->name);
   }

@@ -6,6 +6,7 @@
 #include "execute/task/runner.h"
 #include "execute/task/test_list.h"
 #include "execute/task/test_text.h"
+#include "execute/task/test_window.h"
 #include "execute/task/transcriber.h"
 #include "execute/task/verdict.h"
 
@@ -58,6 +59,10 @@ class TestPart {
   // Its reason, if its `timeout` has stopped it at that count of ticks or of calls.
   std::string DescribeTimeout(std::string_view unit, std::uint64_t count) const;
 
+  // Judging can take minutes, and keeps neither a look nor a stop waiting. `window` may be null. `viewer` finds the
+  // text where it was while the test ran.
+  void WatchWhileJudged(TestWindow* window, TestWindow::Viewer viewer, std::stop_token stop);
+
   // What a bench that has ended has against it, whatever its `after` may add.
   Result<Judgement> FindErrors(const TaskResult& result, TaskBlobs& blobs);
   void set_lines_before(LineCounts lines) { lines_before_ = std::move(lines); }  // See TestLogs.
@@ -74,6 +79,8 @@ class TestPart {
 
  private:
   Result<JudgedPart> PartThatEnded(const TaskResult& result);
+  // `moved` is from TestText::MakeOutputs.
+  Result<> WhileJudged(std::span<const std::pair<std::string, std::string>> moved);
   std::vector<std::string> WrittenArguments() const;
   std::vector<std::string> WrittenEnvironment() const;
 
@@ -90,6 +97,9 @@ class TestPart {
   LineCounts lines_before_;
   TestLogs::EarlierFiles of_before_;
   std::vector<JudgedPart::Objection> objections_;
+  TestWindow* window_ = nullptr;
+  TestWindow::Viewer viewer_;
+  std::stop_token stop_;
 };
 
 }  // namespace tine

@@ -8,10 +8,12 @@ namespace {
 
 class FilesOfTest final : public JudgedFiles {
  public:
-  FilesOfTest(OutFiles& files, BlobSource& inputs) : files_(files), inputs_(inputs) {}
+  FilesOfTest(OutFiles& files, BlobSource& inputs, const std::function<Result<>()>& meanwhile)
+      : files_(files), inputs_(inputs), meanwhile_(meanwhile) {}
 
   Result<std::optional<std::uint64_t>> Size(const std::string& name) override { return files_.Size(name); }
   Result<Blob> ReadSome(const std::string& name, std::uint64_t offset) override {
+    TRY(meanwhile_());
     return files_.ReadSome(name, offset);
   }
   Result<std::vector<std::string>> Names() override { return files_.Names(); }
@@ -21,6 +23,7 @@ class FilesOfTest final : public JudgedFiles {
  private:
   OutFiles& files_;
   BlobSource& inputs_;
+  const std::function<Result<>()>& meanwhile_;
 };
 
 // Whether the log still begins with those bytes, and was not just written again with the same.
@@ -60,7 +63,7 @@ void TestLogs::FollowMove(const std::string& from, const std::string& to) {
 }
 
 Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestLogs& logs, std::uint64_t rules_version,
-                            OutFiles& files, BlobSource& inputs) {
+                            OutFiles& files, BlobSource& inputs, const std::function<Result<>()>& meanwhile) {
   part.is_command = setup.command.has_value();
   part.pass = setup.pass;
   part.fail = setup.fail;
@@ -72,7 +75,7 @@ Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestL
   part.logs.insert(part.logs.end(), logs.found.begin(), logs.found.end());
   part.unwritten_logs = logs.unwritten;
   part.lines_before = logs.lines_before;
-  FilesOfTest judged(files, inputs);
+  FilesOfTest judged(files, inputs, meanwhile);
   for (const std::string& log : logs.found) {
     const auto earlier = logs.of_before.find(log);
     if (earlier == logs.of_before.end() || !TRY(BeginsAsBefore(log, earlier->second, judged))) continue;

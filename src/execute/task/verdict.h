@@ -28,8 +28,9 @@ struct TestLogs {
 };
 
 // `files` are those of a part that has ended, with its text. `part` says which it is, how it ended, and its waivers;
-// the rest is filled in from `setup` and `logs`.
+// the rest is filled in from `setup` and `logs`. `meanwhile` is called before each read, and must leave `files` as they
+// were.
 Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestLogs& logs, std::uint64_t rules_version,
-                            OutFiles& files, BlobSource& inputs);
+                            OutFiles& files, BlobSource& inputs, const std::function<Result<>()>& meanwhile);
 
 }  // namespace tine

@@ -131,6 +131,16 @@ void FlushMappings() {
   }
 }
 
+void SyncMappings(Range pages) {
+  for (Mapping& mapping : MappingsIn(pages)) {
+    if (!IsOwn(mapping) || !mapping.file.is_output()) continue;
+    const Range part = Common(mapping.pages, pages);
+    mapping.offset += part.begin - mapping.pages.begin;
+    mapping.pages = part;
+    WriteBack(mapping);
+  }
+}
+
 bool IsMapped(const PrivateString& path) {
   return HasMappings() &&
          std::ranges::any_of(*mappings, [&](const auto& entry) { return entry.second.file.path == path; });

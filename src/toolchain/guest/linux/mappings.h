@@ -48,6 +48,8 @@ void ForgetMappings(Range pages);
 void ReadPages(const Mapping& mapping, Range pages);
 // Writes back the task's own, and those of its own outputs. Stores to any other are merged or dropped as memory.
 void FlushMappings();
+// Writes back these pages of the task's own mappings of outputs, so that a test that is stopped keeps them.
+void SyncMappings(Range pages);
 
 bool IsMapped(const PrivateString& path);
 bool IsMappedToWrite(const PrivateString& path);  // Now, or after an mprotect.

@@ -258,6 +258,13 @@ long Advise(Address first, std::size_t size_bytes, int advice) {
   return 0;
 }
 
+// The task's own reads of a file always show its shared mappings, but a look from outside does not.
+long Sync(Address first, std::size_t size_bytes) {
+  const Range pages = PagesAt(first, size_bytes);
+  if (!pages.empty()) SyncMappings(pages);
+  return 0;
+}
+
 long CreateMemoryFile(const char*, unsigned flags) {
   if ((flags & MFD_HUGETLB) != 0) return Decline("memfd_create with MFD_HUGETLB", EINVAL);
   const File file = {FileKind::kStored, NewUnlinkedPath()};
@@ -283,7 +290,8 @@ Answer AnswerMemoryCall(const SystemCall& call) {
       return call(Advise);
     case SYS_memfd_create:
       return call(CreateMemoryFile);
-    case SYS_msync:  // A file always shows its shared mappings.
+    case SYS_msync:
+      return call(Sync);
     case SYS_mlock:
     case SYS_mlock2:
     case SYS_mlockall:
