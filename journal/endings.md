@@ -27,6 +27,16 @@ To read the task's memory after the stop was the other option. Its process is th
 Its result is a function of one entry of the input log, so that `--input-log` and a replay give the same hash. If that entry named files in a pack, a rerun in another run or home could not make them.
 So the entry still has the bytes. All that was shown is now among them, compressed. What nobody had read is still cut to 4 MiB, and that part of L3003 is open.
 
+## A test that has ended
+
+Judging can take minutes, so the judge answers looks between chunks. From then until the lead has the result, nobody can answer, and the lead took that for a test with no files ([L3550](bugs/L3550-a-test-that-is-stopped-while-it-is-judged-loses-its-files.md)).
+
+| Option | Why, or why not |
+|---|---|
+| The lead waits whenever a look finds nothing | It cannot tell that from a test that is queued on a worker, so most aborts would wait |
+| The node keeps each result's files for a look | That costs every test something, and still loses the verdict |
+| **The node notes which tests have just ended** | Built. A parting look gets a view with no name, and the lead waits for that result |
+
 ## Fewer than three disks
 
 An abort used to make do with any number of holders, so that a cancel always ended. Two rules were possible.

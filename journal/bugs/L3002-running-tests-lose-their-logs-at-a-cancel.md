@@ -12,6 +12,6 @@
 
 **Test:** `tests/durability/test_every_ending.py`.
 
-**Cost:** A cancel waits up to 7 s for a worker that has just failed. A node keeps up to 96 MiB of parting looks until the abort is recorded. A tool's process still ends at SIGTERM.
+**Cost:** A cancel waits up to 7 s for a worker that has just failed. A node keeps up to 96 MiB of parting looks until the abort is recorded. A tool's process still ends at SIGTERM: see L3611 and W3612.
 
 **Breaks:** P54, P130.

@@ -10,7 +10,7 @@
 
 **Fix:** [A node looks at a test before it stops it](../endings.md), for whatever reason, and every abort asks for that. A command that fails by itself leaves its text, and so does a bench that lacks a tool.
 
-What is left: a bench that is given up for its memory leaves only what had been shown, since its memory may then be in no state to be read. The others leave at most 256 KiB beyond that.
+What is left: a bench that is given up for its memory leaves only what had been shown, since its memory may then be in no state to be read. Its latest text is in that memory, in the outbox, which only a call empties. The others leave at most 256 KiB beyond that.
 
 **Test:** `tests/durability/test_every_ending.py`. `test_a_bench_that_is_given_up_for_its_memory_keeps_its_text` is expected to fail.
 

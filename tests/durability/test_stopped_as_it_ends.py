@@ -112,6 +112,16 @@ def test_a_signal_to_every_process_leaves_a_test_that_waits_for_a_tool_its_files
     assert is_whole(files["one/stdout.log"], LINES) and files["one/wave.vcd"] == b"wave\n"
 
 
+@pytest.mark.xfail(strict=True, reason="L3611: the parting look is at a later attempt, which has not come as far")
+def test_a_test_that_started_again_for_its_tool_keeps_what_it_had_written(tine, compile_program, tmp_path):
+    slow_to_start = BENCH + "\nconst long spun = [] { volatile long i = 0; while (i < 8'000'000'000) i = i + 1; return i; }();"
+    running = start_with_tool(tine, compile_program(slow_to_start), tmp_path, "sleep 600")
+    send_signal(*processes_below(running.pid, "solver"), signal.SIGTERM)
+    wait_until(lambda: tine("logs", running.run_id(), "--task", "one", "--file", "ended").stderr, "it has started again", timeout_s=30)
+    send_signal(running.pid, signal.SIGTERM)
+    assert running.wait().files["one/stdout.log"].endswith(b"done\n")
+
+
 @pytest.mark.xfail(strict=True, reason="W3612: the status with which a tool answers an outside signal is taken for its reply")
 def test_a_tool_that_exits_at_an_outside_signal_does_not_fail_its_test(tine, compile_program, tmp_path):
     running = start_with_tool(tine, compile_program(BENCH), tmp_path, "trap 'exit 1' TERM; sleep 5 & wait")
