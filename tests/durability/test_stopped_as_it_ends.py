@@ -33,7 +33,7 @@ def service(request, tine, start_cluster):
 
 def await_last_file(service, run, name="one"):
     """That file is empty, so nothing has been shown."""
-    wait_until(lambda: (read := service("logs", run, "--task", name, "--file", "ended")).code == 0 and not read.stderr, "it has written all")
+    wait_until(lambda: (read := service("logs", run, "--task", name, "--file", "ended")).code == 0 and not read.stderr, "it is done")
 
 
 def is_whole(text, lines):
