@@ -284,3 +284,16 @@ def test_a_command_that_is_given_up_for_its_memory_keeps_its_text(tine, tmp_path
 def test_a_bench_that_is_given_up_for_its_memory_keeps_its_text(cluster_on_disks, compile_program, tmp_path):
     ended = cluster_on_disks(["512m"]).run("--tests", write_list(tmp_path, {"one": ["leak"]}), compile_program(SAYS_AND))
     assert ended.files.get("one/stdout.log") == b"done\n"
+
+
+@needs_disks
+@pytest.mark.cluster
+def test_reading_a_long_log_leaves_smaller_disks_room_for_a_cancel(cluster_on_disks, compile_program, tmp_path):
+    """H3763"""
+    cluster = cluster_on_disks(["2g", "384m", "384m"])
+    tests = write_list(tmp_path, {"long": ["5000000", "0"]})  # 310 MB of text.
+    while cluster.lead_of(run := cluster.submit("--tests", tests, compile_program(WRITER))) != "n0":
+        cluster.check("cancel", run)
+    await_done(cluster, run, "long")
+    assert "no room" in cluster("logs", run, "--task", "long", keep_stdout=False).stderr
+    wait_until(lambda: cluster("cancel", run).code == 0, "it is cancelled")

@@ -1,6 +1,7 @@
 // The part of Computation that serves requests about single tests.
 #include "cluster/node/computation_tests.h"
 
+#include "cluster/catalog/messages.h"
 #include "cluster/node/computation.h"
 #include "compute/engine/child_states.h"
 
@@ -31,12 +32,21 @@ ViewsOfTests LookAtTestsOn(Peers& peers, RunId run, std::span<const NodeId> node
 }
 
 RunningTests::Hooks Computation::HooksForTests() {
+  // An abort needs room on the holders of the run's progress, so shown text must fill none of them.
+  const auto least_free_bytes = [this] {
+    std::uint64_t bytes = catalog_.vault.FreeBytes();
+    const std::vector<NodeId> holders = entry().progress.value_or(ProgressPlace()).holders;
+    for (const Result<std::uint64_t>& room : Errand(catalog_.peers).AskAll(holders, MeasureRoom())) {
+      bytes = std::min(bytes, room.value_or(bytes));
+    }
+    return bytes;
+  };
   return {.look = std::bind_front(LookAtTestsOn, std::ref(catalog_.peers), id_),
           .log = std::bind_front(&LeadLog::BeginChain, log_.get()),
           .read_log = std::bind_front(&LeadLog::SaveLogOfTest, log_.get()),
           .find_cancellation = std::bind_front(&LeadLog::FindCancellation, log_.get()),
           .store = {[this] { return std::make_shared<Hold>(catalog_.vault); }, &catalog_.vault},
-          .free_bytes = std::bind_front(&Vault::FreeBytes, &catalog_.vault),
+          .free_bytes = least_free_bytes,
           .level = entry().level,
           .was_joined = [this](std::uint32_t test) {
             return boost::icl::contains(engine::IndexesOf(published_.JoinedWithFiles()), test) ||

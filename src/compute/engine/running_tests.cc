@@ -126,14 +126,19 @@ Result<> RunningTests::LookAhead(std::uint32_t test, const TestLook& look, const
 // kAbort if the disk has no room for more.
 Result<std::optional<ShownText::Version>> RunningTests::NoteShown(std::uint32_t test, const TestLook& look,
                                                                   const ViewOfTest& view) {
-  const std::uint64_t room_bytes = std::max(hooks_.free_bytes() / 2, TestLook::kMostBytes);
+  const auto has_bytes = [](const auto& file) { return !file.second.bytes.empty(); };
+  mutex_.lock();
+  const std::uint64_t shown_bytes = shown_.size_bytes();
+  mutex_.unlock();
+  // The last of these may have to ask other nodes.
+  const bool lacks_room = shown_bytes > TestLook::kMostBytes && std::ranges::any_of(view.files, has_bytes) &&
+                          shown_bytes > hooks_.free_bytes() / 2;
   const MutexLock lock(mutex_);
   // What the test leaves may have been settled since the view was taken.
   if (is_aborted_ || cancelling_ == test || run_.IsCancelled(test)) {
     return Fail(ErrorKind::kUnavailable, "the test is being stopped");
   }
-  const auto has_bytes = [](const auto& file) { return !file.second.bytes.empty(); };
-  if (shown_.size_bytes() > room_bytes && std::ranges::any_of(view.files, has_bytes)) {
+  if (lacks_room) {
     return Fail(ErrorKind::kAbort, "there is no room to save more of the running tests' text, so it is not shown");
   }
   return shown_.Add(test, look, view);
