@@ -91,13 +91,24 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [L970](L970-a-stopped-test-can-keep-less-than-was-shown.md) | A stopped test can keep less text than was shown of it | fixed |
 | [L2460](L2460-a-partial-spare-copy-is-offered-without-end.md) | A cut-off node offers a partial spare copy without end | fixed |
 | [L2504](L2504-a-power-cut-takes-a-running-tests-text.md) | Without a cluster, a power cut could take the text that a running test had shown | fixed |
+| [L3001](L3001-what-was-shown-is-left-on-too-few-disks.md) | What a running job had shown could be left on one or two disks | partly fixed |
+| [L3002](L3002-running-tests-lose-their-logs-at-a-cancel.md) | Running tests lost their logs at a cancel, or at the end of a Slurm job | fixed |
+| [L3003](L3003-a-cancel-drops-text-that-was-shown.md) | A cancel drops the middle of a long log | partly fixed |
+| [L3004](L3004-runs-whose-holders-were-removed.md) | Once a run's holders are removed, neither their disks nor a backup bring it back | fixed |
+| [L3005](L3005-out-writes-through-a-link.md) | `--out` overwrites the user's file behind a link, and removes an input that came by a pipe | fixed for links, pipes and a stdin that was read whole; [L3709](L3709-out-removes-what-the-run-was-given.md) is left |
+| [L3006](L3006-diagnoses-are-lost.md) | A reader's `why` replaces the owner's cause, and no diagnosis outlasts etcd | fixed |
+| [L3540](L3540-other-aborts-lose-the-running-tests-logs.md) | An abort that was no cancel kept no log of any running test | partly fixed |
+| [L3543](L3543-a-cancelled-test-lacks-its-last-readings.md) | `cancel --task` did not save the test's last readings | fixed |
+| [L3546](L3546-a-stopped-tests-own-stdout-log-is-dropped.md) | A stopped test lost a file of its own that was named `stdout.log` | fixed |
+| [L3636](L3636-rm-gives-up-text-that-absent-nodes-have.md) | `rm` of a running job gives up text that only absent nodes have | open |
+| [L3709](L3709-out-removes-what-the-run-was-given.md) | `--out` still removes files that the run was given | open |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
 | [W4](W4-stores-lost-where-a-stream-was.md) | Stores were lost in memory that was taken for a library's bookkeeping | fixed |
 | [W5](W5-descriptor-numbers-collide.md) | Two tasks' descriptor numbers collided | fixed |
 | [W6](W6-only-of-a-view.md) | `only()` of a view or a column dropped every write | fixed |
-| [W7](W7-stores-blend.md) | Two stores to one place blended, with no conflict | fixed |
+| [W7](W7-stores-blend.md) | Two stores to one place blended, with no conflict | open |
 | [W8](W8-peek-shows-a-namesake.md) | `peek` and `blame` answered about a namesake | fixed |
 | [W9](W9-replay-and-diff-miss-differences.md) | `replay` and `diff` succeeded though runs differed | fixed |
 | [W10](W10-relative-paths-are-lost.md) | A bench's log and waveform at relative paths were lost | fixed |
@@ -154,7 +165,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W193](W193-one-seed-for-each-section.md) | A list with a section for each seed shared its boot's entropy | fixed |
 | [W194](W194-one-input-stood-for-its-folder.md) | With `--failed-in`, one input stood for all of its folder | fixed |
 | [W195](W195-options-made-before-their-container.md) | Options made before their container was sized lost results | fixed |
-| [W196](W196-size-by-path.md) | A child was told a false end of a file that it named by its path | a limit |
+| [W196](W196-size-by-path.md) | A child was told a false end of a file that it named by its path | open |
 | [W200](W200-a-netlists-flip-flops-were-dropped.md) | A netlist's flip-flops were dropped in silence | fixed |
 | [W201](W201-an-array-in-traced-structs-was-dropped.md) | An array within traced structs was dropped in silence | fixed |
 | [W202](W202-static-variables-were-dropped.md) | Static variables of functions and tasks were dropped in silence | fixed |
@@ -169,7 +180,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W216](W216-logs-of-a-lost-test-are-empty.md) | `logs --task` of a test that an abort could not keep printed nothing, and exited with 0 | fixed |
 | [W220](W220-logs-and-patterns-that-could-not-match.md) | A test passed because `logs` or `fail` could not mean what it seemed to | fixed |
 | [W221](W221-bounds-of-another-command-line.md) | `peek` took its bounds from another command line than Verilator's | fixed |
-| [W222](W222-names-from-a-folder-that-was-verilated-again.md) | `peek` showed another signal if the model's folder was verilated again before the link | fixed |
+| [W222](W222-names-from-a-folder-that-was-verilated-again.md) | `peek` showed another signal if the model's folder was verilated again before the link | open |
 | [W230](W230-failed-child-without-its-files.md) | A failed child whose files an abort could not keep was shown as `failed`, with no word of the loss | fixed |
 | [W240](W240-a-replaced-link-survives-the-join.md) | A link that a child replaced survives the join | fixed |
 | [W241](W241-a-tools-redirections-were-forgotten.md) | The runtime forgot the files that a tool's redirections opened | fixed |
@@ -214,8 +225,66 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W2202](W2202-linger-does-not-reset.md) | A command's aborted connection looks as if it had ended well | fixed |
 | [W2400](W2400-a-binary-receipt-breaks-scripts.md) | A script that read every file of an `--out` folder as text stopped at the receipt | fixed |
 | [W2430](W2430-a-simulation-that-never-ran-passes.md) | A command passes although its simulator said that it could not simulate | fixed |
-| [W2431](W2431-a-script-that-times-itself.md) | A script of many short programs can overrun a limit that it checks itself | a limit |
+| [W2431](W2431-a-script-that-times-itself.md) | A script of many short programs can overrun a limit that it checks itself | fixed |
 | [W2432](W2432-after-repeats-the-times-of-before.md) | `after` can run a module as `before` had written it | fixed |
+| [W3101](W3101-a-select-that-hangs-over.md) | A model sleeps through a select that hangs over, or through a write past a member | fixed for selects and for members of `rootp`; W3560 is left |
+| [W3102](W3102-skipping-and-forks.md) | Skipping hides a parent's conflict, crashes after a child deleted the model, and aborts for padding | fixed |
+| [W3103](W3103-inline-forks-break-two-rules.md) | One program gives three hashes, by whether a fork ran inline | fixed |
+| [W3104](W3104-a-waiver-hides-a-later-failure.md) | A waiver or an excuse hid a later error, crash, hang or wrong result | fixed for one stream; W3740 and W3741 are left |
+| [W3105](W3105-the-gate-is-green-for-a-new-bug.md) | `--fail-on new` was green for a new bug, and red for an old one in another folder | fixed for the cases below; W3570, W3740 and W3751 are left |
+| [W3106](W3106-runs-and-tests-are-compared-with-the-wrong-ones.md) | Runs and tests were compared with the wrong ones | open |
+| [W3107](W3107-a-simulator-fails-and-its-test-passes.md) | A simulator fails, and its test passes | open |
+| [W3108](W3108-a-pass-that-is-no-evidence.md) | `pass` is met by the wrong text, a checker is cut off, and a refused job leaves its night green | open |
+| [W3109](W3109-one-simulation-passes-as-many-seeds.md) | One simulation passes as many seeds, or a test's arguments go to `tee` | open |
+| [W3110](W3110-a-test-runs-with-other-inputs.md) | A test runs with other keys, arguments, files or variables than its user gave | open |
+| [W3111](W3111-host-dates-change-a-commands-stimulus.md) | A file's date, or a test's place in its list, changes a command's stimulus | fixed for dates and entropy; [W3590](W3590-earlier-work-changes-a-clocks-seed.md) is left |
+| [W3112](W3112-changes-do-not-date-files.md) | Files' times leave make or Python with stale results | fixed for the cases below; [W3708](W3708-a-driver-that-logs-loads-a-stale-module.md) is left |
+| [W3113](W3113-work-takes-no-time.md) | Work takes no time, and a short program takes a second | fixed for laps that only compute, and for a program's first second; [W3591](W3591-an-unusual-lap-is-mistimed.md) and [W3702](W3702-steps-of-the-calendar-feed-each-other.md) are left |
+| [W3114](W3114-files-behind-links-are-missed.md) | Files behind a link are missing, hidden or not searched, and the suite passes | fixed for the cases below; [W3700](W3700-a-linked-folder-that-an-image-passes-through.md), [W3705](W3705-an-older-bench-hides-a-commands-log.md) and [W3707](W3707-a-link-that-goes-up-from-another-folder.md) are left |
+| [W3115](W3115-images-guess-whose-a-folder-is.md) | A user's folder is left out of an image, and Tine's own are packed | fixed for the cases below; [W3706](W3706-copied-or-linked-results-are-left-out.md) is left |
+| [W3116](W3116-modes-and-holes-are-lost.md) | Permissions, holes and `/dev/shm` are lost between the host, the steps and `--out` | fixed for commands and steps; [W3600](W3600-hard-links-and-pipes-do-not-cross.md), [W3601](W3601-a-bench-has-no-permissions.md), [W3602](W3602-out-dates-files-at-delivery.md), [B3703](B3703-out-cannot-replace-its-own-read-only-file.md) and [W3704](W3704-a-rerun-gives-files-the-other-runs-holes.md) are left |
+| [W3117](W3117-traps-are-written-over-data.md) | The kernel writes traps over a command's constants | fixed |
+| [W3118](W3118-calls-that-pretend.md) | A command's call pretends, and a failing test passes | open |
+| [W3119](W3119-timeout-after-exec-replays-otherwise.md) | A command that times out just after `exec` replays to another hash | fixed |
+| [W3120](W3120-a-shift-of-16-bits-is-refused.md) | A bench or a command with a shift between two registers of 16 bits cannot run | fixed |
+| [W3121](W3121-sound-commands-fail.md) | Sound commands fail on old and new C libraries, under QEMU, and in waits | open |
+| [W3122](W3122-the-end-is-another-cycle.md) | `--end` is another cycle than the error's | open |
+| [W3123](W3123-why-and-diff-blame-the-wrong-things.md) | `why` and `diff` blame sound registers, miss an output, and name the wrong files | open |
+| [W3124](W3124-blame-names-the-wrong-writer.md) | `blame` and a reverse watchpoint name the wrong line, time or writer | open |
+| [W3125](W3125-history-and-new-are-wrong.md) | History and "new" were wrong after a waiver, a missing night, an import, a rerun or a second submission | fixed |
+| [W3126](W3126-what-is-shown-of-a-running-job-goes-back.md) | What is shown of a running job was false, went back or was stale | partly fixed |
+| [W3127](W3127-a-cancel-of-one-test-is-denied-or-forgotten.md) | `cancel --task` said that a running test had ended, or was forgotten by an abort | fixed |
+| [W3128](W3128-the-page-shows-wrong-verdicts.md) | The page shows waived and cancelled tests as failed, and old history as current | open |
+| [W3500](W3500-clock-gives-few-seeds.md) | A command's clock gives only 3,600 seeds, so different seeds are one simulation | fixed |
+| [W3501](W3501-a-call-that-evaluates-its-own-model.md) | With skipping, a DPI call that evaluates its own model gives wrong values | fixed |
+| [W3547](W3547-a-stopped-tests-mapped-file-is-stale.md) | A stopped bench's mapped file lacks what was written through the mapping | open |
+| [W3560](W3560-a-write-past-a-kept-pointer.md) | A model sleeps through a bench's write past a kept pointer to an array or a port | open |
+| [W3570](W3570-a-failure-in-plain-words-beside-an-old-one.md) | The gate misses a checker's new failure in plain words, beside an old one | open |
+| [W3590](W3590-earlier-work-changes-a-clocks-seed.md) | A test that seeds itself from the clock gets another stimulus when the work before that changes | open |
+| [W3591](W3591-an-unusual-lap-is-mistimed.md) | Work that is unlike a program's earlier work can be timed far too short or too long | open |
+| [W3600](W3600-hard-links-and-pipes-do-not-cross.md) | Hard links and named pipes do not reach a test from the host, nor pipes a later step | open |
+| [W3601](W3601-a-bench-has-no-permissions.md) | A bench's inputs have no permissions, nor have its outputs unless it has steps | open |
+| [W3602](W3602-out-dates-files-at-delivery.md) | `--out` does not keep the order of files' times | open |
+| [W3620](W3620-a-command-can-read-a-trap.md) | A command that reads its own instructions can find a trap there | open |
+| [W3630](W3630-why-takes-two-errors-for-one.md) | `why` takes two errors that differ only in their line for one | open |
+| [W3700](W3700-a-linked-folder-that-an-image-passes-through.md) | A linked folder is not packed if an image file has anything below it | open |
+| [W3702](W3702-steps-of-the-calendar-feed-each-other.md) | A timed loop over two files costs two seconds a round, for ever | open |
+| [W3704](W3704-a-rerun-gives-files-the-other-runs-holes.md) | A rerun that mixes two runs gives one's files the other's holes, permissions and times | open |
+| [W3705](W3705-an-older-bench-hides-a-commands-log.md) | If a list's bench was built by 0.7.0, an error in a command's log behind a link passes | open |
+| [W3706](W3706-copied-or-linked-results-are-left-out.md) | Golden files that came from an `--out` folder are left out in silence | open |
+| [W3707](W3707-a-link-that-goes-up-from-another-folder.md) | A link whose target has `other/..` is broken for the test | open |
+| [W3708](W3708-a-driver-that-logs-loads-a-stale-module.md) | A driver that reads the time loads a stale module after seconds of work | open |
+| [W3723](W3723-no-cause-is-shown-in-place-of-a-cause.md) | `tine ls` shows a diagnosis with no cause in place of one with a cause | fixed |
+| [W3725](W3725-an-exported-test-runs-on-zeros.md) | An exported test runs on zeros, if it fails without printing what it read | fixed |
+| [W3740](W3740-a-known-error-hides-a-later-failure-on-the-other-stream.md) | A waived or old error hides a later failure on the other stream | open |
+| [W3741](W3741-a-waived-icarus-error-hides-a-later-stop.md) | A waived or excused `$error` hides Icarus's later `$stop` or status | open |
+| [W3743](W3743-a-killed-simulator-passes-behind-a-pipe.md) | A simulator that is killed behind a pipe passes | open |
+| [W3746](W3746-forgotten-files-are-judged-by-the-spelling-of-their-names.md) | Forgotten files in the list's folder are missed, and `remove_all` fails a sound bench | open |
+| [W3747](W3747-a-job-refused-for-a-flag-leaves-its-night-green.md) | A job that is refused for a flag leaves its night green, and an empty retry turns it red | open |
+| [W3748](W3748-pass-is-met-by-an-old-log-that-is-appended-to.md) | `pass` is met by the log of an earlier plain run | open |
+| [W3749](W3749-a-stop-passes-if-vvp-writes-to-a-judged-log.md) | Icarus's `$stop` passes if `vvp` writes to a file of `logs` | open |
+| [W3750](W3750-a-seed-that-only-names-vvps-log-counts.md) | A seed that only names `vvp`'s own log counts | open |
+| [W3751](W3751-an-aborted-run-sends-the-gate-back-to-an-older-baseline.md) | An aborted run sends the gate back to an older baseline | open |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -250,6 +319,14 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [S2250](S2250-large-models-hardly-skip-under-debians-verilator.md) | Under Verilator 5.006, most of a large model did not skip | fixed |
 | [S2251](S2251-a-scratch-array-keeps-its-readers-awake.md) | An array that was cleared and then set kept all its readers awake | fixed |
 | [S2252](S2252-tracing-exposes-every-array.md) | With `--trace`, a model could be slower than its ordinary build | fixed |
+| [S3201](S3201-private-files-are-shared-with-a-run.md) | A list's private files are saved with its run, for its group | fixed for files' own modes and closed subfolders; [S3701](S3701-a-closed-folder-is-shared.md) is left |
+| [S3202](S3202-diagnoses-and-exports-show-too-much.md) | A kept diagnosis shows hidden runs, and an export of one test has the other tests' files | fixed for diagnoses, and for runs of a whole list; S3720 is left |
+| [S3203](S3203-a-pool-is-given-every-users-jobs.md) | A pool is given every user's jobs, and two other borders are open | open |
+| [S3526](S3526-an-excerpt-outlasts-its-purged-run.md) | A run that expires and is purged lives on in its excerpt | fixed |
+| [S3701](S3701-a-closed-folder-is-shared.md) | Files in a folder of mode 700 are shared with the group, and links now pull them in | open |
+| [S3720](S3720-an-export-has-the-files-of-tests-that-were-left-out.md) | An export of one test has the files of the tests that its run left out | open |
+| [S3721](S3721-a-diagnosis-ignores-assign.md) | Who sees a diagnosis does not follow `assign` | fixed |
+| [S3724](S3724-an-excerpt-outlasts-its-run-after-recover.md) | After etcd has been started over, a purged run lives on in its excerpt | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -319,7 +396,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H221](H221-jobs-never-end-after-two-restores.md) | Jobs never end after a partial cut, changes of the cluster and two restores of etcd | open |
 | [H370](H370-overload-outlasts-its-cause.md) | A short overload outlasted its cause | fixed |
 | [H371](H371-dead-members-of-etcd-stay.md) | Dead members of etcd were never replaced | fixed |
-| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | fixed |
+| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | open |
 | [H431](H431-a-closed-fst-crashed-its-child.md) | A child crashed at a flush of an inherited FST that it had closed | fixed |
 | [H462](H462-an-answer-has-no-room-beside-its-saved-tasks.md) | A local run's answer has no room beside its saved tasks | open |
 | [H470](H470-a-replacement-spreads-one-members-wrong-file.md) | Replacing a member spread one node's wrong cluster.toml | fixed |
@@ -330,7 +407,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H500](H500-commands-that-fit-in-turn-abort-their-run.md) | Commands that fit only in turn abort their run | fixed |
 | [H501](H501-undelivered-long-files-fill-the-disk.md) | A command's undelivered long files fill its node's disk | fixed |
 | [H540](H540-a-chunk-without-signals-crashes-the-compiler.md) | Logic that used no signal crashed the compiler under `-ftine-skip` | fixed |
-| [H620](H620-a-leaking-test-aborts-its-list.md) | A test that leaks or dumps without end aborts its list | fixed |
+| [H620](H620-a-leaking-test-aborts-its-list.md) | A test that leaks or dumps without end aborts its list | open |
 | [H666](H666-why-waits-for-old-inputs.md) | `why` waited for ever for a trial of old inputs | fixed |
 | [H668](H668-a-stray-exit-aborts-the-job.md) | A stray value in a task's exit aborted its job | fixed |
 | [H669](H669-a-slow-founder-calls-for-recover.md) | A new cluster whose first etcd was slow to start called for `recover` | fixed |
@@ -341,9 +418,9 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H770](H770-a-loop-of-joins-outlasts-its-timeout.md) | A loop of joins outlasts its `timeout` thousands of times over | fixed |
 | [H771](H771-a-long-heartbeat-hides-an-overrun.md) | A long `TINE_HEARTBEAT_US` hides an overrun | fixed |
 | [H860](H860-private-pages-uncharged-too-soon.md) | A node passes its `--memory` while private pages move to slabs | fixed |
-| [H861](H861-a-share-includes-the-node-s-own-memory.md) | State that fits a fresh node can miss a used one | a limit |
+| [H861](H861-a-share-includes-the-node-s-own-memory.md) | State that fits a fresh node can miss a used one | unsettled |
 | [H862](H862-a-run-sleeps-through-its-timeout.md) | A run that waits for memory sleeps through its `--timeout` | fixed |
-| [H863](H863-the-peak-counts-what-is-set-aside.md) | `peak_memory_bytes` can be above `--memory` | a limit |
+| [H863](H863-the-peak-counts-what-is-set-aside.md) | `peak_memory_bytes` can be above `--memory` | unsettled |
 | [H880](H880-max-failures-aborts-the-second-pass.md) | `--max-failures` aborts the second pass of `--verify` | fixed |
 | [H881](H881-debug-hangs-on-a-hung-command.md) | `tine debug` hangs on a command that hung | fixed |
 | [H882](H882-why-calls-a-failed-test-waiting.md) | `tine why` says that a failed test is waiting | fixed |
@@ -358,6 +435,22 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H2501](H2501-a-silent-rack-holds-up-listings.md) | A silent rack holds up listings for two minutes | open |
 | [H2502](H2502-a-new-lead-passes-its-memory-with-a-large-log.md) | A job that was started again for holes in the heap took its next lead past `--memory` | fixed |
 | [H2503](H2503-word-of-a-checkpoint-names-no-task.md) | Word of a checkpoint that named no task was read out of bounds | fixed |
+| [H3301](H3301-cancelling-tests-aborts-their-list.md) | Cancelling one test that forks, or many that hang, aborts the whole list | open |
+| [H3302](H3302-dead-data-aborts-the-night.md) | Deleted files, saved logs, an image's pages and holes are never freed | open |
+| [H3303](H3303-tests-are-placed-and-charged-wrongly.md) | Tests go to nodes that are too small, stop each other, or are charged for shared pages | open |
+| [H3304](H3304-a-half-working-transient-node-stalls-jobs.md) | A transient node that half works stalls jobs | open |
+| [H3305](H3305-follow-goes-deaf-and-a-step-does-not-open.md) | `logs --follow` goes deaf after an outage, and `debug --step` does not open an optimised program | open |
+| [H3306](H3306-costs-that-grow-as-a-product.md) | Some costs grow as a product | fixed |
+| [H3307](H3307-a-warning-signal-ends-a-night-under-slurm.md) | A warning signal ended a night under `tine-slurm`, and the last job of an array took its siblings' hosts | fixed |
+| [H3520](H3520-upgraded-clients-cannot-run-commands.md) | Once the clients are upgraded, lists of commands are refused until `finish-upgrade` | open |
+| [H3522](H3522-a-full-local-cluster-cannot-start.md) | A cluster on this host cannot be started once its disk is full | open |
+| [H3524](H3524-a-late-backup-needs-large-disks.md) | A backup from after a run's files expired needs room for the whole run on each of three disks | open |
+| [H3527](H3527-drain-gives-a-seat-to-a-full-node.md) | `drain` gives a working member's seat to a full node | open |
+| [H3571](H3571-waivers-cost-a-product.md) | Waivers cost their number times the tests, and times the errors | fixed |
+| [H3631](H3631-one-hung-seed-holds-the-night.md) | A list has no limit by default, so one hung seed holds the night | open |
+| [H3632](H3632-a-step-takes-no-checkpoint.md) | A step takes no checkpoint | open |
+| [H3633](H3633-removing-a-lead-waits-for-stdin.md) | The removal of a lead waits for a root that reads stdin | open |
+| [H3634](H3634-terminals-have-no-bound.md) | A command can open terminals without bound | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -424,15 +517,25 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [B901](B901-all-timeouts-are-one-group.md) | All of a night's timeouts are one group | fixed |
 | [B902](B902-images-and-holes-fill-the-disk.md) | Images that were only read, and holes, fill the disk | fixed |
 | [B903](B903-the-page-hides-what-was-sought.md) | The page hides the test or the error that was sought | fixed |
-| [B904](B904-a-hierarchical-build-has-no-waveform.md) | A hierarchical build has no waveform | fixed |
+| [B904](B904-a-hierarchical-build-has-no-waveform.md) | A hierarchical build has no waveform | open |
 | [B905](B905-an-unchanged-image-fails-its-expect.md) | A test that expects its image to be unchanged fails | fixed |
 | [B906](B906-an-image-comes-back-over-an-output.md) | An image comes back over the output that replaced it | fixed |
 | [B907](B907-the-bundle-has-no-pretty-printers.md) | The bundle's `tine debug` needs Debian's pretty-printers | fixed |
-| [B921](B921-a-home-on-nfs-served-one-host.md) | With a home folder on NFS, Tine worked on one host only | fixed |
+| [B921](B921-a-home-on-nfs-served-one-host.md) | With a home folder on NFS, Tine worked on one host only | open |
 | [B922](B922-remedies-that-could-not-help.md) | Three remedies could not help | fixed |
 | [B961](B961-a-rerun-repeats-its-boots-text.md) | A rerun printed its boot's text twice, and left `{name}` as it was | fixed |
 | [B2300](B2300-an-install-ships-what-the-examples-left.md) | An install shipped what the examples had left | fixed |
 | [B2401](B2401-a-run-with-nodes-has-another-user.md) | A run of `tine run --nodes` was kept under another user | fixed |
+| [B3401](B3401-a-running-job-counts-as-short-after-a-restart.md) | `runs_short_of_copies` stayed above 0 after a harmless restart | fixed |
+| [B3521](B3521-finish-upgrade-passes-over-transient-nodes.md) | `finish-upgrade` passes over transient nodes of the earlier release | open |
+| [B3523](B3523-some-passing-tests-files-never-expire.md) | Some passing tests' files never expire | open |
+| [B3525](B3525-an-interrupted-write-leaves-a-draft.md) | An interrupted backup or image leaves a hidden file of its size | partly fixed |
+| [B3610](B3610-a-late-message-revives-a-run-that-has-ended.md) | A late message made a lead take up a run that had ended | fixed |
+| [B3635](B3635-some-sound-flows-fail-by-name.md) | Some sound flows fail, by name | open |
+| [B3703](B3703-out-cannot-replace-its-own-read-only-file.md) | A user other than root cannot get an output over a read-only one that `--out` delivered | open |
+| [B3742](B3742-a-left-watchdog-fires-in-a-loop-over-a-pipe.md) | A sleeping watchdog or server that holds an ended pipe fails a sound test | open |
+| [B3744](B3744-the-gate-is-red-for-old-failures-after-the-upgrade.md) | After the upgrade, the gate is red for unchanged failures | open |
+| [B3745](B3745-ghdls-analysis-is-taken-for-the-simulation.md) | `ghdl -a` is taken for the simulation, and a sound list is refused | open |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
@@ -664,7 +767,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | fixed |
 | [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | fixed |
 | [NPC1](NPC1-calls-that-pretend.md) | System calls that report success and do nothing | fixed |
-| [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | a limit |
+| [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | open |
 | [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
 | [NPH1](NPH1-refusal-taken-for-an-answer.md) | A refusal from etcd 3.6 was taken for an answer | fixed |
 | [NPH2](NPH2-leader-of-etcd-commits-nothing.md) | A leader of etcd that dropped large packets stopped the whole cluster | fixed |
@@ -743,13 +846,13 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [A8](A8-forced-removal-of-the-last-holder.md) | A forced removal of a run's last holder is final | fixed |
 | [A10](A10-copies-with-one-point-of-failure.md) | Copies can share a point of failure, and tombstones stay on nodes that leave | fixed |
 | [A11](A11-old-readings.md) | A submission or an acknowledgement rests on an earlier reading | a limit |
-| [A14](A14-a-move-without-a-free-loses-a-store.md) | A move without a free loses a sibling's store | a limit |
+| [A14](A14-a-move-without-a-free-loses-a-store.md) | A move without a free loses a sibling's store | open |
 | [A15](A15-ftell-in-a-child-that-appends.md) | `ftell` in a child that appends is wrong, and the run is `ok` | fixed |
 | [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
 | [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |
-| [A18](A18-a-reader-that-only-keeps-in-part.md) | A reader that `only` keeps in part skips or repeats data | a limit |
+| [A18](A18-a-reader-that-only-keeps-in-part.md) | A reader that `only` keeps in part skips or repeats data | open |
 | [A19](A19-a-join-drops-names-and-pipes.md) | A join dropped what the child did to names, attributes and pipes | fixed |
-| [A20](A20-a-buffered-writer-under-only.md) | A buffered writer repeats its parent's bytes under `only` | fixed |
+| [A20](A20-a-buffered-writer-under-only.md) | A buffered writer repeats its parent's bytes under `only` | open |
 | [A22](A22-a-flag-past-a-computed-jump.md) | An answer can differ between Intel and AMD | a limit |
 | [A23](A23-children-do-not-see-gdbs-changes.md) | A task's children do not see what gdb has changed | fixed |
 | [A24](A24-diff-passed-over-signals.md) | `diff --task` and `replay --task` passed over differences | fixed |
@@ -757,8 +860,8 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [A26](A26-going-back-confused-two-turns.md) | Going back took one turn of a loop for another | fixed |
 | [A27](A27-a-live-file-goes-back.md) | A live file was read with bytes that it no longer had | fixed |
 | [A28](A28-small-differences-from-linux.md) | Small differences from Linux, in a direct start, `exit`, `tellp` and the clock | fixed |
-| [A30](A30-accepted-jobs-pass-a-quota.md) | Jobs that were accepted pass their user's quota | fixed |
-| [A31](A31-a-lone-node-misses-a-revocation.md) | A lone node that missed a revocation or an `assign` serves the old reader | fixed |
+| [A30](A30-accepted-jobs-pass-a-quota.md) | Jobs that were accepted pass their user's quota | open |
+| [A31](A31-a-lone-node-misses-a-revocation.md) | A lone node that missed a revocation or an `assign` serves the old reader | open |
 | [A32](A32-a-forged-index-of-results.md) | An import's index could disagree with its record | fixed |
 | [A33](A33-whoever-can-write-a-sites-etcd.md) | Whoever can write to a site's etcd can delete runs | a limit |
 | [A34](A34-a-tool-sees-some-of-the-nodes-files.md) | A tool can read the system's programs and libraries, and `stat` any path | fixed |
