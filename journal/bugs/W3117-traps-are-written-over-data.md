@@ -13,4 +13,4 @@ A program that reads its own real instructions can still see a trap: that is [W3
 
 **Test:** `test_data_among_code` in `tests/linux_commands/test_generated_code.py`, and `test_code_after_a_call_never_shows_the_processor` in `test_kernel.py`.
 
-**Cost:** 10 to 20 ms of processor time in 180 for one compilation with gcc. [The entry](../certain-code-in-commands.md) has the other times, which did not change.
+**Cost:** 10 to 20 ms of processor time in 180 for one compilation with gcc. [The entry](../certain-code-in-commands.md) has the other times. Short calls into libm are slower since [W3786](W3786-a-switch-passes-the-guard.md), which this fix at first caused.

@@ -18,7 +18,7 @@ A crash left no core. A `signalfd` was never ready after a fork. `RLIMIT_DATA` a
 - `ENOSYS` comes only from the table in `process/absent_calls.h`, which names the option of Linux that each call needs. The manual's table is checked against it. Any other missing call fails the test by name.
 - So the kernel now has `splice`, `tee`, `vmsplice`, `copy_file_range`, `clone3`, `openat2`, `epoll_pwait2` and pidfds.
 - A file that changes its length, or leaves its image, has its mappings made again in every process that has one.
-- A crash writes an ELF core that gdb reads.
+- A crash writes an ELF core that gdb reads. Of a large memory it has only part: [H3783](H3783-a-core-of-a-sparse-memory.md).
 - `MADV_DONTFORK`, `MADV_REMOVE`, a lowered `RLIMIT_STACK`, `ioprio_set`, `SO_SNDBUF`, `SO_RCVBUF`, `sendmmsg`, `EPOLLRDNORM` and `PR_SET_DUMPABLE` do their work.
 - Urgent data, `tcflow`, and the socket options that would change what is received fail the test by name.
 

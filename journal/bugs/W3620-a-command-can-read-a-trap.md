@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Known issue:** A command that reads its own instructions, as a checksum of its code does, finds `hlt` over some that the kernel answers, such as `cpuid`, and over the calls before them.
+**Known issue:** A command that reads its own instructions, as a checksum of its code does, finds `hlt` over some that the kernel answers, such as `cpuid`.
 
 **Breaks:** P140
 
