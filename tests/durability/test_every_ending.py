@@ -110,13 +110,16 @@ def submit_hung_tests(cluster, program, tmp_path):
     """One on each node. Nothing of them is read, so the run has saved no progress."""
     tests = {f"t{i}": ["5", "0"] for i in range(len(cluster.nodes()))}
     run = cluster.submit("--tests", write_list(tmp_path, tests), program)
+    await_printed(cluster, run, tests)
+    return run
 
+
+def await_printed(cluster, run, tests):
     def has_printed(name):  # That file is made after the text, and stays empty.
         read = cluster("logs", run, "--task", name, "--file", "wave.vcd")
         return (read.code, read.stderr) == (0, "")
 
     wait_until(lambda: all(map(has_printed, tests)), "all have printed")
-    return run
 
 
 def count_kept(cluster, run):
@@ -297,3 +300,17 @@ def test_reading_a_long_log_leaves_smaller_disks_room_for_a_cancel(cluster_on_di
     await_done(cluster, run, "long")
     assert "no room" in cluster("logs", run, "--task", "long", keep_stdout=False).stderr
     wait_until(lambda: cluster("cancel", run).code == 0, "it is cancelled")
+
+
+@pytest.mark.cluster
+def test_a_verified_run_that_loses_its_lead_keeps_its_running_tests(start_cluster, compile_program, tmp_path):
+    """L3764. Its pass is on two or three of the nodes, and the next lead may be any."""
+    cluster = start_cluster(6, "--slots", 1)
+    for _ in range(3):
+        run = cluster.submit("--verify", "--tests", write_list(tmp_path, dict.fromkeys("ab", ["5", "0"])), compile_program(WRITER))
+        await_printed(cluster, run, "ab")
+        cluster.kill(lead := cluster.lead_of(run))
+        wait_until(lambda run=run: cluster("cancel", run).code == 0, "it is cancelled")
+        assert count_kept(cluster, run) >= 1
+        cluster.restart(lead)
+        wait_until(lambda: all(node["ready"] for node in cluster.nodes()), "every node is ready")

@@ -136,8 +136,11 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
   // The last lead may have been lost before it had recorded these.
   ViewsOfTests parting;
   if (entry.spec.test_count > 0 && entry.level >= kLevelOfCommands) {
-    parting = RunningTests::Part(std::bind_front(LookAtTestsOn, std::ref(catalog.peers), entry.id),
-                                 WithSelf(run->Workers(), catalog), run->progress().running, entry.level, stop);
+    // A verified run's tests may be on nodes that this lead may not use.
+    const std::vector<NodeId> nodes =
+        entry.verification ? catalog.peers.view()->ComputingNodes() : WithSelf(run->Workers(), catalog);
+    parting = RunningTests::Part(std::bind_front(LookAtTestsOn, std::ref(catalog.peers), entry.id), nodes,
+                                 run->progress().running, entry.level, stop);
   }
   run->Halt();
   std::unique_ptr<LeadLog> opened =
