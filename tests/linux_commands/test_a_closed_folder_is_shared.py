@@ -38,7 +38,6 @@ def bob_reads(start_cluster, tmp_path, way):
 
 
 @pytest.mark.parametrize("way", ["link_to_folder", "link_to_file", "image", "files", "input"])
-@pytest.mark.xfail(strict=True, reason="S3701: files in a folder of mode 700 are shared with the group, and links now pull them in")
 def test_the_group_cannot_read_a_file_of_a_closed_folder(way, start_cluster, tmp_path):
     assert not bob_reads(start_cluster, tmp_path, way)
 

@@ -1,7 +1,5 @@
 """W3707: `ln -s $PWD/../cases`, run in a build folder, makes a link that is broken for the test, which skips the cases."""
 
-import pytest
-
 from harness.images import image_of
 from harness.listed import write_list
 
@@ -16,7 +14,6 @@ def run_suite(tine, tmp_path, target):
     return tine.run("--tests", write_list(tmp_path / "list", {"t": {"command": ["sh", "-c", suite]}}, image=images))
 
 
-@pytest.mark.xfail(strict=True, reason="W3707: a link whose target has other/.. is broken for the test")
 def test_a_link_through_a_folder_that_is_not_packed_still_leads_to_its_cases(tine, tmp_path):
     ran = run_suite(tine, tmp_path, "build/../cases")
     assert ran.code == 1, ran

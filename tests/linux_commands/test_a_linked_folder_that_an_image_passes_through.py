@@ -1,7 +1,5 @@
 """W3700: a link's folder is not packed if any image file has something below it, so its cases are skipped in silence."""
 
-import pytest
-
 from harness.images import image_of
 from harness.listed import write_list
 
@@ -17,7 +15,6 @@ def run_suite(tine, tmp_path, tools):
     return tine.run("--tests", write_list(tmp_path / "list", {"t": {"command": ["sh", "-c", suite]}}, image=images))
 
 
-@pytest.mark.xfail(strict=True, reason="W3700: a linked folder is not packed if an image file has anything below it")
 def test_a_case_behind_a_link_is_run_though_an_image_has_a_tool_of_that_folder(tine, tmp_path):
     ran = run_suite(tine, tmp_path, "common/bin")
     assert ran.code != 0, ran

@@ -28,7 +28,6 @@ def mixed(tine, tmp_path, is_sparse, flag):
 
 
 @pytest.mark.parametrize("flag", ["--inputs-of", "--program-of"])
-@pytest.mark.xfail(strict=True, reason="W3704: a rerun that mixes two runs gives one's files the other's holes, permissions and times")
 def test_a_copy_equals_its_original_in_a_mixed_rerun(flag, tine, tmp_path):
     ran = mixed(tine, tmp_path, True, flag)
     assert ran.code == 0, ran
@@ -40,7 +39,6 @@ def test_control_the_first_file_has_no_holes(flag, tine, tmp_path):
     assert ran.code == 0, ran
 
 
-@pytest.mark.xfail(strict=True, reason="W3704: a rerun that mixes two runs gives one's files the other's holes, permissions and times")
 def test_why_blames_a_script_of_files_that_lost_its_x_bit(tine, tmp_path):
     (tmp_path / "list").mkdir()
     listed = write_list(tmp_path / "list", {"t": {"command": "./run"}}, image=str(image_of()), files={"run": "../run"})

@@ -22,7 +22,6 @@ def check_against_golden(tine, tmp_path, way):
 
 
 @pytest.mark.parametrize("way", ["copy", "link", "out_is_the_lists_folder"])
-@pytest.mark.xfail(strict=True, reason="W3706: golden files that came from an --out folder are left out in silence")
 def test_the_suite_finds_its_golden_files_or_warns(way, tine, tmp_path):
     ran = check_against_golden(tine, tmp_path, way)
     assert ran.code != 0 or "warning" in ran.stderr, ran

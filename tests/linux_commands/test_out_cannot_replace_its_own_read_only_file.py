@@ -27,7 +27,6 @@ def second_night(tine, tmp_path, mode, way):
 
 
 @pytest.mark.parametrize("way", ["input", "no_receipt"])
-@pytest.mark.xfail(strict=True, reason="B3703: a user other than root cannot get an output over a read-only one that --out delivered")
 def test_an_output_overwrites_a_read_only_one(way, tine, tmp_path):
     second_night(tine, tmp_path, 444, way)
 

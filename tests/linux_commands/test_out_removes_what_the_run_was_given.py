@@ -5,7 +5,6 @@ import pytest
 from harness.images import image_of
 from harness.listed import write_list
 
-LEFT = pytest.mark.xfail(strict=True, reason="L3709: --out still removes files that the run was given")
 PROGRAM = """#include <cstdlib>
 #include <fstream>
 #include <iostream>
@@ -25,7 +24,6 @@ def stdin_is_kept(tine, tmp_path, program, *flags):
     return (out / "first").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="L3709: --out still removes files that the run was given")
 def test_out_spares_a_stdin_of_which_the_run_read_only_the_start(tine, tmp_path, compile_program):
     assert stdin_is_kept(tine, tmp_path, compile_program(PROGRAM))
 
@@ -34,7 +32,7 @@ def test_control_it_read_all(tine, tmp_path, compile_program):
     assert stdin_is_kept(tine, tmp_path, compile_program(PROGRAM), "--env", "READ_ALL=1")
 
 
-@pytest.mark.parametrize("key", [pytest.param("image", marks=LEFT), "files"])
+@pytest.mark.parametrize("key", ["image", "files"])
 def test_out_spares_a_file_of_a_folder_that_the_list_names(key, tine, tmp_path):
     folder, out, image = tmp_path / "list", tmp_path / "out", [str(image_of("cat"))]
     folder.mkdir()

@@ -22,7 +22,6 @@ def codes(tine, tmp_path, script):
 
 
 @pytest.mark.parametrize("script", [SOAK, BUDGET], ids=["soak", "budget"])
-@pytest.mark.xfail(strict=True, reason="W3702: a timed loop over two files costs two seconds a round, for ever")
 def test_a_timed_loop_over_two_files_has_the_verdict_of_linux(script, tine, tmp_path):
     in_tine, on_linux = codes(tine, tmp_path, script.format(TWO))
     assert in_tine == on_linux

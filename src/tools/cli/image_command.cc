@@ -36,11 +36,12 @@ Result<ExitCode> MakeImage(const Flags& flags) {
   if (flags.paths.empty() && !flags.system) {
     return Fail(ErrorKind::kBadInput, "the image would be empty; name files or folders, or give --system");
   }
-  HostTree tree(Excluding(flags.excluded));
+  std::error_code ignored;
+  const fs::path folder = fs::weakly_canonical(fs::absolute(flags.output, ignored), ignored).parent_path();
+  HostTree tree(Excluding(flags.excluded), {folder, fs::current_path(ignored)});
   if (flags.system) TRY(tree.AddSystem());
   for (const std::string& path : flags.paths) TRY(tree.Add(path));
-  std::error_code ignored;
-  tree.ForgetTimeOf(fs::weakly_canonical(fs::absolute(flags.output, ignored), ignored).parent_path());
+  tree.ForgetTimeOf(folder);
   const ImageLayout layout = TRY(tree.LayOut());
   TRY(MakeUserFolder(flags.output.parent_path()));
   RemoveDraftsOf({&flags.output, 1});

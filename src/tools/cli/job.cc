@@ -101,6 +101,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (list && list->HasCommands()) TRY(saved_runs.CheckHasLevel(kLevelOfFindings, "a list with commands or steps"));
   if (flags.most_failures > 0) TRY(saved_runs.CheckHasLevel(kLevelOfCommands, "--max-failures"));
   Job job;
+  std::error_code ignored;
+  job.bases_ = {fs::canonical(list ? list->folder() : ".", ignored)};
+  if (!list) job.bases_.push_back(fs::canonical(flags.program, ignored));
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
   if (list) std::ranges::transform(list->sources, std::back_inserter(job.source_paths_), &ListFile::Source::path);
   RunSpec& spec = job.spec_;
@@ -140,7 +143,10 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (list) TRY(job.AddTests(*std::move(list), flags, saved_runs));
   spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
-  spec.provenance = ProvenanceOf(flags, job.source_paths_, job.piped_files_);
+  std::vector<fs::path> given = job.source_paths_;
+  if (job.images_) std::ranges::copy(job.images_->named(), std::back_inserter(given));
+  if (fs::is_regular_file("/dev/stdin", ignored)) given.emplace_back("/dev/stdin");
+  spec.provenance = ProvenanceOf(flags, given, job.piped_files_);
   if (job.images_ && !job.private_file_) job.private_file_ = job.images_->private_file();
   if (job.private_file_) spec.groups.emplace();
   spec.is_gate = flags.is_gate;
@@ -182,14 +188,22 @@ Result<RunId> Job::Submit(RunService& service) {
 Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
   source_paths_.push_back(path);
   const FileRef file = TRY(user_files_.Add(path));
-  struct stat status{};
+  struct stat status {};
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
     piped_files_.push_back(file);
-  } else if (!private_file_ && status.st_nlink > 0 && file.size > 0 && IsOwnersOnly(status) &&
-             !path.native().starts_with(SupportFile("").native())) {
-    private_file_ = path;  // Neither a packed folder, which has no name, nor a file of Tine's own.
+  } else if (!private_file_ && IsPrivate(path, status)) {
+    private_file_ = path;
   }
   return file;
+}
+
+bool Job::IsPrivate(const fs::path& path, const struct stat& status) const {
+  // Neither a packed folder, which has no name, nor a file of Tine's own.
+  if (status.st_nlink == 0 || status.st_size == 0 || path.native().starts_with(SupportFile("").native())) return false;
+  if (IsOwnersOnly(status)) return true;
+  const bool is_program = spec_.job.program.size == 0;  // It is added first, and is meant to be shared.
+  std::error_code ignored;
+  return !is_program && IsInClosedFolder(fs::canonical(path, ignored), bases_);
 }
 
 Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
@@ -231,7 +245,13 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
     for (const auto& [name, value] : spec_.job.environment) top.setup.environment.erase(name);
   }
   TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this),
-                                  images_.emplace(flags.destinations)));
+                                  images_.emplace(flags.destinations, bases_.front())));
+  if (const auto& link = images_->link_to_folder();
+      link && rules_version_ != 0 && rules_version_ < kRulesOfWholeTrees) {
+    return Fail(ErrorKind::kBadInput,
+                "{} was built before logs were followed through links, such as {}; build it again",
+                flags.program.native(), link->native());
+  }
   for (const auto& [name, path] : list.commands ? TRY(ListInputs(flags.inputs)) : NamedPaths()) {
     if (const std::optional<FileTraits> traits = TraitsOf(path)) list.commands->input_traits[name] = *traits;
   }

@@ -1,6 +1,8 @@
 // From the JOB flags of `run` and `submit` to a submitted run.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -70,6 +72,7 @@ class Job {
 
  private:
   Result<FileRef> AddFile(const std::filesystem::path& path);
+  bool IsPrivate(const std::filesystem::path& path, const struct stat& status) const;
   Result<> AddProgram(const JobFlags& flags, const std::optional<ListFile>& list);
   Result<> AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs);
   // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the variables, the inputs
@@ -83,6 +86,7 @@ class Job {
   std::uint64_t rules_version_ = 0;  // Its program's.
   LocalFiles user_files_;
   std::vector<FileRef> piped_files_;
+  std::vector<std::filesystem::path> bases_;  // See IsInClosedFolder.
   std::optional<std::filesystem::path> private_file_;
   std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;

@@ -42,9 +42,35 @@ std::optional<fs::path> EndOfLink(const fs::path& link, OwnFiles& own) {
   if (end == "/" || end == "/tmp" || end == "/var/tmp" || access(end.c_str(), R_OK) != 0) return std::nullopt;
   for (fs::path above; const fs::path& part : end) {
     if (above /= part; above == "/proc" || above == "/sys" || above == "/dev") return std::nullopt;
-    if (own.Has(above)) return std::nullopt;
+    if (own.HasOnWay(above)) return std::nullopt;
   }
   return IsImage(end) ? std::nullopt : std::optional(end);
+}
+
+// A folder that an image has only on the way to something else lacks the rest of its entries. Such a one has the time
+// of its newest entry, but so may one that is whole.
+bool HasWhole(const ImageStack& image, const fs::path& real) {
+  const ImageStack::Entry own = image.At(real);
+  if (!S_ISDIR(own.mode)) return own.mode != 0;
+  std::vector<fs::path> entries;
+  std::uint64_t newest_ns = 0;
+  std::error_code error;
+  for (fs::directory_iterator entry(real, error), end; !error && entry != end; entry.increment(error)) {
+    newest_ns = std::max(newest_ns, image.At(entries.emplace_back(entry->path())).time_ns);
+  }
+  return newest_ns != own.time_ns || std::ranges::all_of(entries, std::bind_front(HasWhole, std::cref(image)));
+}
+
+// Where a link leads in the images, unless they lack a folder that it goes up from.
+std::optional<fs::path> FollowIn(const ImageStack& images, const fs::path& link) {
+  std::vector<fs::path> lacking;
+  const fs::path end = FollowPath(link, [&](const fs::path& real) {
+    ImageStack::Entry entry = images.At(real);
+    if (entry.mode == 0) lacking.push_back(real);
+    return std::move(entry.target);
+  });
+  const auto leads_on = [&](const fs::path& real) { return abi::user_folder::IsWithin(end.native(), real.native()); };
+  return end != link && std::ranges::all_of(lacking, leads_on) ? std::optional(end) : std::nullopt;
 }
 
 }  // namespace
@@ -52,7 +78,7 @@ std::optional<fs::path> EndOfLink(const fs::path& link, OwnFiles& own) {
 fs::path EmptyBenchPath() { return SupportFile("empty-bench"); }
 
 std::optional<FileTraits> TraitsOf(const fs::path& file) {
-  struct stat status{};
+  struct stat status {};
   if (stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   FileTraits traits = {.mode = static_cast<std::uint16_t>((status.st_mode & ALLPERMS) | S_IRUSR),
                        .time_ns = TimeOf(status)};
@@ -101,9 +127,9 @@ Result<const ListImages::Image*> ListImages::AddOne(const fs::path& path, bool i
 
 Result<ListImages::Image> ListImages::Pack(const fs::path& folder, bool is_lists, const AddListedFile& add_file) {
   OwnFiles own(destinations_);
-  HostTree tree(std::bind_front(&OwnFiles::Has, &own));
+  HostTree tree(std::bind_front(&OwnFiles::Has, &own), {base_});
   const fs::path real = TRY(tree.AddWayTo(folder));
-  if (is_lists) own.Enter(real);  // Another folder was named for what it has.
+  if (real != base_) named_.push_back(real);
   TRY(tree.Add(folder));
   own.RemoveTraces(tree);
   TRY(tree.AddWayTo(folder));
@@ -122,12 +148,12 @@ Result<ListImages::Image> ListImages::Pack(const fs::path& folder, bool is_lists
 Result<std::optional<FileRef>> ListImages::PackLinked(std::span<const Image* const> images,
                                                       const AddListedFile& add_file) {
   ImageStack all;
-  ImageStack users;
+  std::vector<ImageStack> users;
   std::vector<fs::path> packed;
   std::vector<fs::path> links;
   for (const Image* image : images) {
     all.Add(image->index);
-    image->folder.empty() ? users.Add(image->index) : packed.push_back(image->folder);
+    image->folder.empty() ? users.emplace_back().Add(image->index) : packed.push_back(image->folder);
     links.insert(links.end(), image->links.begin(), image->links.end());
   }
   // A folder that is only on the way to a packed one lacks the rest of its entries.
@@ -135,25 +161,35 @@ Result<std::optional<FileRef>> ListImages::PackLinked(std::span<const Image* con
     const auto has_it = [&](const fs::path& top) { return abi::user_folder::IsWithin(real.native(), top.native()); };
     return std::ranges::any_of(packed, has_it);
   };
-  const auto is_given = [&](const fs::path& real) { return is_packed(real) || users.At(real).mode != 0; };
+  const auto is_users = [&](const fs::path& real) {
+    return std::ranges::any_of(users, [&](const ImageStack& image) { return HasWhole(image, real); });
+  };
+  const auto is_given = [&](const fs::path& real) { return is_packed(real) || is_users(real); };
   OwnFiles own(destinations_);
-  HostTree tree([&](const fs::path& real) { return std::ranges::count(packed, real) > 0 || own.Has(real); });
+  HostTree tree(
+      [&](const fs::path& real) { return std::ranges::count(packed, real) > 0 || own.Has(real) || is_users(real); },
+      {base_});
   tree.set_most_bytes(kMostPackedBytes);
   std::optional<fs::path> first;
   for (std::size_t next = 0; next < links.size(); ++next) {
     const fs::path link = links[next];
-    if (const fs::path found = all.Follow(link); found != link && is_given(found)) continue;
+    if (const std::optional<fs::path> found = FollowIn(all, link); found && is_given(*found)) continue;
     const std::optional<fs::path> end = EndOfLink(link, own);
     if (!end) continue;
     if (!first) first = link;
     const std::size_t known_links = tree.links().size();
     TRY(tree.AddWayTo(link));
-    if (const Result<> added = is_given(*end) ? Result<>() : tree.Add(link); !added) {
+    if (is_given(*end)) continue;
+    if (const Result<> added = tree.Add(link); !added) {
       return Fail(ErrorKind::kBadInput,
                   "cannot pack what the link {} leads to: {}; remove the link, or put {} in an image with `tine image`",
                   link.native(), added.error().message, end->native());
     }
-    if (!is_given(*end)) packed.push_back(*end);
+    packed.push_back(*end);
+    if (!own.IsInDestination(*end)) {
+      named_.push_back(*end);
+      if (std::error_code ignored; !link_to_folder_ && fs::is_directory(*end, ignored)) link_to_folder_ = link;
+    }
     links.insert(links.end(), tree.links().begin() + static_cast<std::ptrdiff_t>(known_links), tree.links().end());
   }
   if (!first) return std::nullopt;

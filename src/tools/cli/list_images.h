@@ -21,8 +21,9 @@ class ListImages {
  public:
   static constexpr std::uint64_t kMostPackedBytes = 8ULL << 30;
 
-  // `destinations` are where the job's results go. See OwnFiles.
-  explicit ListImages(std::vector<std::filesystem::path> destinations) : destinations_(std::move(destinations)) {}
+  // `destinations` are where the job's results go. See OwnFiles. `base` is the real path of the list's folder.
+  ListImages(std::vector<std::filesystem::path> destinations, std::filesystem::path base)
+      : destinations_(std::move(destinations)), base_(std::move(base)) {}
 
   // Every error is kBadInput.
   Result<CommandPlace> AddPlace(const ListFile& file, const AddListedFile& add_file) const;
@@ -33,6 +34,10 @@ class ListImages {
 
   // One, in any of the images, that only its owner may read.
   const std::optional<std::filesystem::path>& private_file() const { return private_file_; }
+  // What was packed because `image` or a link names it, by real paths.
+  const std::vector<std::filesystem::path>& named() const { return named_; }
+  // One whose folder was packed for its sake.
+  const std::optional<std::filesystem::path>& link_to_folder() const { return link_to_folder_; }
 
  private:
   struct Image {
@@ -48,9 +53,12 @@ class ListImages {
   Result<Image> Write(HostTree& tree, const std::filesystem::path& shown, const AddListedFile& add_file);
 
   const std::vector<std::filesystem::path> destinations_;
+  const std::filesystem::path base_;
   std::map<std::filesystem::path, Image> added_;
   std::map<std::vector<const Image*>, std::optional<FileRef>> linked_;
   std::vector<Fd> packed_;
+  std::vector<std::filesystem::path> named_;
+  std::optional<std::filesystem::path> link_to_folder_;
   std::optional<std::filesystem::path> private_file_;
 };
 

@@ -1,5 +1,6 @@
 #include "tools/cli/out_folder.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -52,15 +53,41 @@ Hash JobHashOf(const RunSpec& spec, const JobSpec& job) {
 std::string_view PlaceOf(std::string_view name) { return name.substr(0, name.find('/')); }
 
 // All that the run's root read from its stdin.
-Result<FileRef> StdinOf(const Manifest& manifest, BlobSource& blobs) {
+struct ReadOfStdin {
+  FileRef contents;
+  bool is_whole = false;
+
+  bool MayBeOf(const fs::path& path, const FileRef& file) const {
+    if (contents.size == 0 || is_whole || file.size <= contents.size) return contents.size > 0 && file == contents;
+    const Result<FileRef> start = StartOf(path);
+    return start && *start == contents;
+  }
+
+  Result<FileRef> StartOf(const fs::path& path) const {
+    const Fd file = TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK));
+    HashingSink sink;
+    FileWriter start(sink);
+    Bytes piece;
+    for (std::uint64_t offset = 0; offset < contents.size; offset += piece.size()) {
+      piece.resize(std::min<std::uint64_t>(1 << 20, contents.size - offset));
+      TRY(file.ReadAt(offset, piece));
+      TRY(start.Append(piece));
+    }
+    return std::move(start).Finish();
+  }
+};
+
+Result<ReadOfStdin> StdinOf(const Manifest& manifest, BlobSource& blobs) {
   const GivenLog log = TRY(GivenLog::Load(blobs, manifest.input_log));
   HashingSink sink;
   FileWriter read(sink);
+  bool is_whole = false;
   for (GivenLog::Chain chain = log.ChainOf(TaskId::Root()); const std::optional<LogEntry> entry = chain.Next();) {
-    if (entry->request.kind == LogRequest::Kind::kReadStdin && entry->value.bytes)
-      TRY(read.Append(*entry->value.bytes));
+    if (entry->request.kind != LogRequest::Kind::kReadStdin) continue;
+    is_whole = !entry->value.bytes || entry->value.bytes->empty();
+    if (!is_whole) TRY(read.Append(*entry->value.bytes));
   }
-  return std::move(read).Finish();
+  return ReadOfStdin{TRY(std::move(read).Finish()), is_whole};
 }
 
 bool IsSum(const Output& output) { return output.name == kCoverageSumName; }
@@ -82,6 +109,7 @@ class OutFolder {
     std::error_code error;
     const bool is_new = fs::is_empty(folder_, error);
     OpenReceipt();
+    own_.inode = InodeOf(folder_);
     TRY(ListOwnFiles(tests, outputs, blobs));
     const Result<> cleared = is_new && receipt_.deliveries.empty() ? Result<>() : Clear(outputs, blobs);
     if (!own_.files.empty()) receipt_.deliveries.push_back(own_);
@@ -130,7 +158,7 @@ class OutFolder {
     constexpr std::uint64_t kLeastBytes = 1 << 20;
     bool has_any = false;
     for (Receipt::File& file : own_.files) {
-      struct stat status{};
+      struct stat status {};
       if (file.contents.size < kLeastBytes || lstat((folder_ / file.name).c_str(), &status) != 0) continue;
       file.time_ns = TimeOf(status);
       has_any = true;
@@ -167,7 +195,7 @@ class OutFolder {
     for (const ListedTest& test : list.tests) own_places_.insert(test.name);
     if (job_.tests) own_places_.insert(kCoverageSumName);
     // Results can be fetched even if the log has been lost.
-    if (const auto read = manifest_.spec.attended ? StdinOf(manifest_, blobs) : FileRef()) stdin_ = *read;
+    if (const auto read = manifest_.spec.attended ? StdinOf(manifest_, blobs) : ReadOfStdin()) stdin_ = *read;
     for (Receipt::Delivery& earlier : receipt_.deliveries) TRY(RemoveStaleFiles(earlier));
     if (job_.tests) TRY(PlanSum(outputs));
     receipt_.Forget([](const Receipt::File& file) { return file.name.empty(); });
@@ -208,8 +236,8 @@ class OutFolder {
     const Fate fate_elsewhere = FateOf(earlier);
     std::size_t removed = 0;
     for (Receipt::File& file : earlier.files) {
-      // It may be read-only.
-      if (file.has_own_mode && coming_.contains(file.name)) TRY(RemoveIfTines(file));
+      // The next must not get its permissions, nor be stopped by them.
+      if (file.has_own_mode && coming_.contains(file.name)) TRY(RemoveIfUnchanged(file));
       if (file.name.empty() || !IsLacking(file.name)) continue;
       const Fate fate = own_places_.contains(std::string(PlaceOf(file.name))) ? Fate::kRemoved : fate_elsewhere;
       if (fate == Fate::kMentioned) to_mention_.insert(folder_ / file.name);
@@ -225,13 +253,19 @@ class OutFolder {
     return {};
   }
 
-  // With the folders that it leaves empty. It clears the name of a file that the receipt is to forget.
   Result<bool> RemoveIfTines(Receipt::File& file) {
     file.is_summed = false;
     const fs::path path = folder_ / file.name;
+    if (IsSource(manifest_.spec.provenance, path, file.contents) || stdin_.MayBeOf(path, file.contents)) return false;
+    return RemoveIfUnchanged(file);
+  }
+
+  // With the folders that it leaves empty. It clears the name of a file that the receipt is to forget.
+  Result<bool> RemoveIfUnchanged(Receipt::File& file) {
+    file.is_summed = false;
+    const fs::path path = folder_ / file.name;
     // The user may have moved a file or its folder to keep it, and left a link.
-    if (HasLink(file.name) || IsSource(manifest_.spec.provenance, path, file.contents)) return false;
-    if (stdin_.size > 0 && file.contents == stdin_) return false;
+    if (HasLink(file.name)) return false;
     fs::path name = std::exchange(file.name, {});
     if (const Result<LocalFile> local = LocalFile::Open(path); !local || local->ref() != file.contents) return false;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) {
@@ -279,7 +313,7 @@ class OutFolder {
     MemoryBlobs blobs;
     const auto [sum, test_count] = TRY(FolderCoverage::Sum(folder_, receipt_, blobs));
     if (test_count == 0) return {};
-    receipt_.deliveries.push_back({.files = {{kCoverageSumName, sum}}});
+    receipt_.deliveries.push_back({.files = {{kCoverageSumName, sum}}, .inode = own_.inode});
     SaveReceipt();
     TRY(WriteOutputs(folder_, std::array{Output{kCoverageSumName, sum}}, blobs, console_));
     console_.Say(fmt::format("tine: {} is the sum of the {} in that folder that passed and had coverage",
@@ -297,7 +331,7 @@ class OutFolder {
   std::unordered_set<std::string> own_places_;  // Where no other run's file may stay.
   std::optional<ReceiptLock> lock_;
   Receipt receipt_;
-  FileRef stdin_;
+  ReadOfStdin stdin_;
   std::set<fs::path> to_mention_;
   bool has_removed_sum_ = false;
   bool needs_sum_ = false;

@@ -213,6 +213,18 @@ Result<> RemoveLinksInTheWay(const fs::path& folder, std::span<const Output> out
   return {};
 }
 
+// A read-only output may be an earlier one's successor, though no receipt says so. If a file stays, its write fails.
+void RemoveReadOnlyNamesakes(const fs::path& folder, std::span<const Output> outputs) {
+  for (const Output& output : outputs) {
+    if (!output.mode || (*output.mode & S_IWUSR) != 0) continue;
+    const fs::path path = folder / output.SavedName();
+    struct stat status {};
+    if (lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && (status.st_mode & S_IWUSR) == 0) {
+      unlink(path.c_str());
+    }
+  }
+}
+
 // The owner may read each, or the receipt could not know it again.
 void SetModes(const fs::path& folder, std::span<const Output> outputs, std::span<const fs::path> written) {
   if (std::ranges::none_of(outputs, [](const Output& output) { return output.mode.has_value(); })) return;
@@ -287,6 +299,7 @@ Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, B
     }
   }
   TRY(RemoveLinksInTheWay(folder, outputs, console));
+  RemoveReadOnlyNamesakes(folder, outputs);
   const std::vector<std::span<const Output>> stretches = open_another ? Divide(outputs) : std::vector{outputs};
   std::vector<std::shared_ptr<BlobSource>> others;
   while (others.size() + 1 < stretches.size()) others.push_back(TRY(open_another()));

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "abi/user_folder.h"
 #include "base/quoted.h"
 #include "cluster/config/config.h"
 #include "cluster/config/data_folder.h"
@@ -59,10 +60,22 @@ bool OwnFiles::Has(const fs::path& path) {
   return out_folders_.contains(path.parent_path()) && (IsDraftName(path.filename().native()) || IsDelivered(path));
 }
 
+bool OwnFiles::HasOnWay(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_directory(path, ignored) && !IsInDestination(path) ? path == home_ || IsMarked(path) : Has(path);
+}
+
+bool OwnFiles::IsInDestination(const fs::path& path) const {
+  return std::ranges::any_of(destinations_, [&](const fs::path& destination) {
+    return abi::user_folder::IsWithin(path.native(), destination.native());
+  });
+}
+
 void OwnFiles::Enter(const fs::path& folder) {
   const Result<Receipt> receipt = Receipt::Read(folder);
   if (!receipt) return;  // Then its files are the user's.
   for (const Receipt::Delivery& delivery : receipt->deliveries) {
+    if (delivery.inode != 0 && delivery.inode != InodeOf(folder)) continue;  // A copy is the user's.
     for (const Receipt::File& file : delivery.files) {
       fs::path above = delivered_.emplace(folder / file.name, file)->first;
       while (above != folder && out_folders_.insert(above = above.parent_path()).second) continue;
@@ -72,7 +85,7 @@ void OwnFiles::Enter(const fs::path& folder) {
 
 bool OwnFiles::IsDelivered(const fs::path& file) const {
   const auto [first, last] = delivered_.equal_range(file);
-  struct stat status{};
+  struct stat status {};
   if (first == last || lstat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return false;
   return std::ranges::any_of(std::ranges::subrange(first, last) | std::views::values, [&](const Receipt::File& listed) {
     if (std::cmp_not_equal(status.st_size, listed.contents.size)) return false;

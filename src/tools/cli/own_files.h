@@ -18,13 +18,17 @@ class OwnFiles {
 
   // Ask of a folder before its entries.
   bool Has(const std::filesystem::path& path);
-  // That reads the folder's receipt, if it has one.
-  void Enter(const std::filesystem::path& folder);
+  // The same of each part of the path that a link leads to. Results that a user has linked to are wanted, unless they
+  // are where the job's own go.
+  bool HasOnWay(const std::filesystem::path& path);
+  bool IsInDestination(const std::filesystem::path& path) const;
 
   // Takes from a tree the other signs of deliveries: the folders that had nothing else, and the times that they set.
   void RemoveTraces(HostTree& tree) const;
 
  private:
+  // That reads the folder's receipt, if it has one.
+  void Enter(const std::filesystem::path& folder);
   bool IsDelivered(const std::filesystem::path& file) const;
 
   std::filesystem::path home_;

@@ -33,14 +33,19 @@ fs::path Whole(const fs::path& path) {
 std::set<fs::path> EarlierOutputsAmong(std::span<const fs::path> sources) {
   std::set<fs::path> real, folders, outputs;
   for (std::error_code error; const fs::path& source : sources) real.insert(fs::canonical(source, error));
+  const auto is_given = [&](fs::path path) {
+    while (path.has_relative_path() && !real.contains(path)) path = path.parent_path();
+    return path.has_relative_path();
+  };
   for (fs::path above : real) {
+    if (std::error_code error; fs::is_directory(above, error)) above /= kReceiptName;
     while (folders.insert(above = above.parent_path()).second) continue;
   }
   for (const fs::path& folder : folders) {
     const Receipt receipt = Receipt::Read(folder).value_or(Receipt());
     for (const Receipt::Delivery& delivery : receipt.deliveries) {
       for (const Receipt::File& file : delivery.files) {
-        if (real.contains(folder / file.name)) outputs.insert(folder / file.name);
+        if (is_given(folder / file.name)) outputs.insert(folder / file.name);
       }
     }
   }

@@ -9,9 +9,9 @@
 
 namespace tine {
 
-// `sources` are all the files that the job is made from. Only those that a receipt names are recorded, since no other
-// could be removed. If they are very many, their folders stand for them. Those that are `piped` have no
-// paths, so their contents are recorded.
+// `sources` are all the files and packed folders that the job is made from. Only files that a receipt names are
+// recorded, since no other could be removed. If they are very many, their folders stand for them. Those that are
+// `piped` have no paths, so their contents are recorded.
 Provenance ProvenanceOf(const JobFlags& flags, std::span<const std::filesystem::path> sources,
                         std::span<const FileRef> piped);
 

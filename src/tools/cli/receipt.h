@@ -14,6 +14,9 @@ inline constexpr std::string_view kReceiptName = ".tine-out";
 // Whether a file of that name, in any folder, is a receipt or the draft of one.
 bool IsReceiptName(std::string_view name);
 
+// It tells a folder, even one that was renamed, from its copies. Zero if there is none.
+std::uint64_t InodeOf(const std::filesystem::path& folder);
+
 struct Receipt {
   struct File {
     std::string name;  // Within the folder.
@@ -32,8 +35,9 @@ struct Receipt {
     FileRef program;
     std::uint64_t origin = 0;  // See Provenance.
     std::vector<File> files;
+    std::uint64_t inode = 0;  // Of the folder that it went to. Zero before 0.8.0.
     TINE_FIELDS(run, job, program, origin, files)
-    TINE_ADDED_FIELDS()
+    TINE_ADDED_FIELDS(inode)
   };
 
   std::vector<Delivery> deliveries;

@@ -6,17 +6,24 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <span>
 
 #include "execute/command/image_layout.h"
 
 namespace tine {
+
+// Whether a real path is, or is below, a folder that only its owner may enter. Those that also hold one of the `bases`,
+// where the user works, do not count, or nothing in a home of mode 700 could be shared.
+bool IsInClosedFolder(const std::filesystem::path& real, std::span<const std::filesystem::path> bases);
 
 class HostTree {
  public:
   // Asked of each real, absolute path below those that are added.
   using LeaveOut = std::function<bool(const std::filesystem::path&)>;
 
-  explicit HostTree(LeaveOut leave_out) : leave_out_(std::move(leave_out)) {}
+  // `bases` are real paths, for IsInClosedFolder.
+  HostTree(LeaveOut leave_out, std::vector<std::filesystem::path> bases)
+      : leave_out_(std::move(leave_out)), bases_(std::move(bases)) {}
 
   // A file, or a folder and all below it, with every symbolic link on the way there. Links below it are kept as links.
   // Devices, sockets, pipes and other images are left out. Every error is kBadInput.
@@ -35,7 +42,7 @@ class HostTree {
   void set_most_bytes(std::uint64_t bytes) { most_bytes_ = bytes; }
   // The real path of each symbolic link in a folder that was added, in order of adding.
   const std::vector<std::filesystem::path>& links() const { return links_; }
-  // A file that only its owner can read, for its own permissions or for those of a folder below one that was added.
+  // A file that only its owner can read, for its own permissions or for those of a folder above it.
   const std::optional<std::filesystem::path>& private_file() const { return private_file_; }
   std::size_t file_count() const { return sources_.size(); }
   // If any was left out because this user may not read it.
@@ -61,6 +68,7 @@ class HostTree {
                       bool is_closed = false);
 
   const LeaveOut leave_out_;
+  const std::vector<std::filesystem::path> bases_;
   ImageNode root_ = {.mode = S_IFDIR | 0755};
   std::vector<Source> sources_;  // By ImageNode::contents.
   std::map<std::pair<dev_t, ino_t>, std::size_t> by_inode_;

@@ -150,7 +150,9 @@ void RerunJob::CopyProgram(const RerunJob& from) {
     job_.program = from.job_.program;
     return;
   }
-  list_->commands = from.list_->commands;
+  // The traits of files stay with their bytes.
+  list_->commands->kernel = from.list_->commands->kernel;
+  list_->commands->folder = from.list_->commands->folder;
   list_->setups.front().command->images = from.setup().command->images;
 }
 

@@ -31,10 +31,24 @@ std::map<std::pair<std::uint64_t, std::string>, Nanoseconds>& NamesGone() {
   return names;
 }
 
-bool WasAllCounted(Nanoseconds since) { return LastUncountedWork() + test_clock.steps < since; }
+struct Step {
+  Nanoseconds to = 0;   // The date.
+  Nanoseconds sum = 0;  // Of all steps, with this one.
+};
+constinit std::vector<Step> steps;
+
+// The clock as it stood at that date. A step for one file must not make another's round look long.
+Nanoseconds ClockAt(Nanoseconds date) {
+  const auto next = std::ranges::upper_bound(steps, date, {}, &Step::to);
+  return next == steps.begin() ? date : date - std::prev(next)->sum;
+}
+
+bool WasAllCounted(Nanoseconds since) { return LastUncountedWork() < ClockAt(since); }
 
 void StepPastLastChange() {
-  if (Today() / kSecond == last_change / kSecond) test_clock.steps += kSecond - Today() % kSecond;
+  if (Today() / kSecond != last_change / kSecond) return;
+  test_clock.steps += kSecond - Today() % kSecond;
+  steps.push_back({Today(), test_clock.steps});
 }
 
 // By a process that is still running. Zero if none has.
@@ -54,7 +68,7 @@ void StepCalendar(Nanoseconds since) {
     const bool is_polled = reading > since;
     const Nanoseconds longest = is_polled ? kSecond : kBriefRound;
     CountWorkFor(longest);
-    const bool is_brief = WasAllCounted(since) && Today() - since < longest;
+    const bool is_brief = WasAllCounted(since) && test_clock.now - ClockAt(since) < longest;
     if (is_brief && (is_polled || spare_steps == 0)) return;
     if (is_brief) --spare_steps;
   }
