@@ -1,6 +1,6 @@
 # L3005: `--out` overwrites the user's file behind a link, and removes an input that came by a pipe
 
-**Status:** fixed for links, pipes and a stdin that was read whole; [L3709](L3709-out-removes-what-the-run-was-given.md) is left
+**Status:** fixed
 
 **Found by:** an independent tester of what the manual admits
 

@@ -1,6 +1,6 @@
 # L3709: `--out` still removes files that the run was given
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -8,12 +8,8 @@
 
 **Cause:** A run knows only what its root read of its stdin, and the files of a packed folder were not among its sources.
 
-**Fix:** None yet.
+**Fix:** Files in what `image` or a link names are sources, and so is a stdin that is a file. If the root did not read its stdin to the end, an earlier output that begins with what it read is spared.
 
-**Test:** `tests/linux_commands/test_out_removes_what_the_run_was_given.py`, where what is left is expected to fail.
+**Test:** `tests/linux_commands/test_out_removes_what_the_run_was_given.py`.
 
-**Cost:** None.
-
-**Breaks:** P172.
-
-**Known issue:** `--out` removes an earlier run's output as stale though this run was given it, as a stdin that it read only in part or in a folder of `image`; copy it elsewhere first.
+**Cost:** A stale file that happens to begin so stays. Of a pipe that the run never read, nothing is known.

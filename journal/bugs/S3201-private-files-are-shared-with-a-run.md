@@ -1,6 +1,6 @@
 # S3201: a list's private files are saved with its run, for its group
 
-**Status:** fixed for files' own modes and closed subfolders; [S3701](S3701-a-closed-folder-is-shared.md) is left
+**Status:** fixed
 
 **Found by:** an independent tester of what the manual admits
 

@@ -1,6 +1,6 @@
 # S3701: files in a folder of mode 700 are shared with the group, and links now pull them in
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -8,12 +8,8 @@
 
 **Cause:** A file was judged by its own mode, and by those of the folders below a packed one, but not by the rest of the path to it.
 
-**Fix:** None yet.
+**Fix:** `IsInClosedFolder` looks at each folder on a file's real path, for inputs, `files`, packed folders, the ends of links, image files and `tine image`. Folders that also hold the list do not count, nor, with no list, those that hold the program or the current folder. The program is judged by its own mode.
 
-**Test:** `tests/linux_commands/test_a_closed_folder_is_shared.py`, where what is left is expected to fail.
+**Test:** `tests/linux_commands/test_a_closed_folder_is_shared.py`.
 
-**Cost:** None.
-
-**Breaks:** P120.
-
-**Known issue:** A file that is private only because its folder has mode 700 is shared with the run's groups if it comes by a link, `image`, `files` or `--input`; give the file mode 600.
+**Cost:** One `stat` for each such folder and file given; not timed. A run whose list is outside a closed home, and which takes a file from it, is now private.

@@ -1,6 +1,6 @@
 # W3113: work takes no time, and a short program takes a second
 
-**Status:** fixed for laps that only compute, and for a program's first second; [W3591](W3591-an-unusual-lap-is-mistimed.md) and [W3702](W3702-steps-of-the-calendar-feed-each-other.md) are left
+**Status:** fixed for laps that only compute, and for a program's first second; [W3591](W3591-an-unusual-lap-is-mistimed.md) is left
 
 **Found by:** independent testers of other projects' suites, of admitted bugs and of public reports.
 

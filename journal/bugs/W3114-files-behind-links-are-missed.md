@@ -1,6 +1,6 @@
 # W3114: files behind a link are missing, hidden or not searched, and the suite passes
 
-**Status:** fixed for the cases below; [W3700](W3700-a-linked-folder-that-an-image-passes-through.md), [W3705](W3705-an-older-bench-hides-a-commands-log.md) and [W3707](W3707-a-link-that-goes-up-from-another-folder.md) are left
+**Status:** fixed for the cases below; [W3705](W3705-an-older-bench-hides-a-commands-log.md) is left
 
 **Found by:** three independent testers: of commands, of reports, and of a newcomer's use
 

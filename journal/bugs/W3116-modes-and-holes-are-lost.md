@@ -1,6 +1,6 @@
 # W3116: permissions, holes and `/dev/shm` are lost between the host, the steps and `--out`
 
-**Status:** fixed for commands and steps; [W3600](W3600-hard-links-and-pipes-do-not-cross.md), [W3601](W3601-a-bench-has-no-permissions.md), [W3602](W3602-out-dates-files-at-delivery.md), [B3703](B3703-out-cannot-replace-its-own-read-only-file.md) and [W3704](W3704-a-rerun-gives-files-the-other-runs-holes.md) are left
+**Status:** fixed for commands and steps; [W3600](W3600-hard-links-and-pipes-do-not-cross.md), [W3601](W3601-a-bench-has-no-permissions.md) and [W3602](W3602-out-dates-files-at-delivery.md) are left
 
 **Found by:** four independent testers: of commands, of outside suites, of reports, and of what the manual admits
 

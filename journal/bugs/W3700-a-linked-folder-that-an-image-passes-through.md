@@ -1,6 +1,6 @@
 # W3700: a linked folder is not packed if an image file has anything below it
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -8,12 +8,8 @@
 
 **Cause:** A folder that an image has only on the way to something else was taken for one that it has whole.
 
-**Fix:** None yet.
+**Fix:** A folder of an image counts as whole if it has a time of its own, or has all that the host's has. Otherwise what the images lack of it is packed.
 
-**Test:** `tests/linux_commands/test_a_linked_folder_that_an_image_passes_through.py`, where what is left is expected to fail.
+**Test:** `tests/linux_commands/test_a_linked_folder_that_an_image_passes_through.py`.
 
-**Cost:** None.
-
-**Breaks:** P140.
-
-**Known issue:** A folder behind a link is not packed if an image file has anything below it, so a suite can miss its cases and pass; name the folder in `image`.
+**Cost:** Such a folder is read at each submission. Images of 0.7.0 give no folder its own time, so files that were excluded from one, or are newer, are packed if a link leads to their folder.

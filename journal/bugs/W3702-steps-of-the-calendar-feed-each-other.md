@@ -1,6 +1,6 @@
 # W3702: a timed loop over two files costs two seconds a round, for ever
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -8,12 +8,8 @@
 
 **Cause:** The length of a round was measured on the calendar, with its steps. The step for one file made the other's round look long, so that stepped too.
 
-**Fix:** None yet.
+**Fix:** The kernel remembers its steps, and measures a round on the clock without them.
 
-**Test:** `tests/linux_commands/test_steps_of_the_calendar_feed_each_other.py`, where what is left is expected to fail.
+**Test:** `tests/linux_commands/test_steps_of_the_calendar_feed_each_other.py`.
 
-**Cost:** None.
-
-**Breaks:** P140.
-
-**Known issue:** A script that times a loop which writes, tests and reads two files may lose two seconds in each round, so a soak runs too few rounds and a time budget fails.
+**Cost:** 16 bytes of the test's memory for each step.

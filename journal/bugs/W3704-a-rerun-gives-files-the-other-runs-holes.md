@@ -1,6 +1,6 @@
 # W3704: a rerun that mixes two runs gives one's files the other's holes, permissions and times
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -8,12 +8,8 @@
 
 **Cause:** Files' traits are kept beside the kernel, and went with the program, while their bytes went with the inputs.
 
-**Fix:** None yet.
+**Fix:** Only the kernel, the folder and the images go with the program.
 
-**Test:** `tests/linux_commands/test_a_rerun_gives_files_the_other_runs_holes.py`, where what is left is expected to fail.
+**Test:** `tests/linux_commands/test_a_rerun_gives_files_the_other_runs_holes.py`.
 
 **Cost:** None.
-
-**Breaks:** P147, P148.
-
-**Known issue:** `rerun --inputs-of`, `--program-of` and `why` give a command's files the holes and permissions that they had in the other run, which can change its verdict.

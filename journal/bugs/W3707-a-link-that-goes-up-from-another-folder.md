@@ -1,6 +1,6 @@
 # W3707: a link whose target has `other/..` is broken for the test
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -8,12 +8,8 @@
 
 **Cause:** The client followed `build/..` though no image had `build`, found the end, and packed nothing of the way.
 
-**Fix:** None yet.
+**Fix:** A link counts as followed only if the images have every folder that it goes up from. Otherwise its way is packed.
 
-**Test:** `tests/linux_commands/test_a_link_that_goes_up_from_another_folder.py`, where what is left is expected to fail.
+**Test:** `tests/linux_commands/test_a_link_that_goes_up_from_another_folder.py`.
 
 **Cost:** None.
-
-**Breaks:** P140.
-
-**Known issue:** A link whose target goes up from a folder that no image has, such as `build/../cases`, is broken for the test, so a suite can miss its cases; link to the real path.

@@ -88,10 +88,6 @@ ImageStack::Entry ImageStack::At(const fs::path& real) const {
   return {};
 }
 
-fs::path ImageStack::Follow(const fs::path& path) const {
-  return FollowPath(path, [this](const fs::path& real) { return At(real).target; });
-}
-
 std::optional<fs::path> FindPrivateFile(ByteView image) {
   const Index index(image);
   for (std::uint64_t number = 0; number < index.count(); ++number) {

@@ -29,7 +29,6 @@ class ImageStack {
 
   // It follows no link.
   Entry At(const std::filesystem::path& real) const;
-  std::filesystem::path Follow(const std::filesystem::path& path) const;
 
  private:
   std::vector<ByteView> images_;
