@@ -12,4 +12,4 @@
 
 **Test:** `tests/linux_commands/test_a_closed_folder_is_shared.py`.
 
-**Cost:** One `stat` for each such folder and file given; not timed. A run whose list is outside a closed home, and which takes a file from it, is now private.
+**Cost:** One `stat` for each such folder and file given; not timed. A run whose list is outside a closed home, and which takes a file from it, is now private, and so is one with an input in a folder of `mktemp -d`, unless it is submitted from there.

@@ -53,7 +53,7 @@ def farm(tmp_path_factory, design):
         (folder / "netlist").write_bytes(b"".join(CHUNKS))
         tests = write_list(folder, {"passes": ["pass"], "fails": ["fail"]}, files={"netlist": "netlist"})
         labels = "--name", "secret-chip", "--night", "monday"
-        run = alice.run(*labels, "--input", f"netlist={folder / 'netlist'}", design, "--", "pass").result["run"]
+        run = alice.run(*labels, "--input", f"netlist={folder / 'netlist'}", design, "--", "pass", cwd=folder).result["run"]
         of_list = alice.run(*labels, "--tests", tests, design).result["run"]
         assert verdicts(alice, of_list) == {"passes": "passed", "fails": "failed"}
         yield types.SimpleNamespace(cluster=cluster, alice=alice, bob=bob, carol=carol, run=run, of_list=of_list, tests=tests)

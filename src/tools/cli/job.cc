@@ -188,7 +188,7 @@ Result<RunId> Job::Submit(RunService& service) {
 Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
   source_paths_.push_back(path);
   const FileRef file = TRY(user_files_.Add(path));
-  struct stat status {};
+  struct stat status{};
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
     piped_files_.push_back(file);
   } else if (!private_file_ && IsPrivate(path, status)) {

@@ -158,7 +158,7 @@ class OutFolder {
     constexpr std::uint64_t kLeastBytes = 1 << 20;
     bool has_any = false;
     for (Receipt::File& file : own_.files) {
-      struct stat status {};
+      struct stat status{};
       if (file.contents.size < kLeastBytes || lstat((folder_ / file.name).c_str(), &status) != 0) continue;
       file.time_ns = TimeOf(status);
       has_any = true;

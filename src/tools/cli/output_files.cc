@@ -218,7 +218,7 @@ void RemoveReadOnlyNamesakes(const fs::path& folder, std::span<const Output> out
   for (const Output& output : outputs) {
     if (!output.mode || (*output.mode & S_IWUSR) != 0) continue;
     const fs::path path = folder / output.SavedName();
-    struct stat status {};
+    struct stat status{};
     if (lstat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && (status.st_mode & S_IWUSR) == 0) {
       unlink(path.c_str());
     }

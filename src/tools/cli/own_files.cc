@@ -85,7 +85,7 @@ void OwnFiles::Enter(const fs::path& folder) {
 
 bool OwnFiles::IsDelivered(const fs::path& file) const {
   const auto [first, last] = delivered_.equal_range(file);
-  struct stat status {};
+  struct stat status{};
   if (first == last || lstat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return false;
   return std::ranges::any_of(std::ranges::subrange(first, last) | std::views::values, [&](const Receipt::File& listed) {
     if (std::cmp_not_equal(status.st_size, listed.contents.size)) return false;

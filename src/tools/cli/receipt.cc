@@ -23,8 +23,7 @@ std::string StartFor(std::string_view header, std::string_view body) {
 }
 
 bool HasName(const Fd& file, const fs::path& path) {
-  struct stat opened {
-  }, named{};
+  struct stat opened{}, named{};
   return fstat(file.get(), &opened) == 0 && lstat(path.c_str(), &named) == 0 && opened.st_ino == named.st_ino;
 }
 
@@ -33,7 +32,7 @@ bool HasName(const Fd& file, const fs::path& path) {
 bool IsReceiptName(std::string_view name) { return name == kReceiptName || name == kDraftName; }
 
 std::uint64_t InodeOf(const fs::path& folder) {
-  struct stat status {};
+  struct stat status{};
   return stat(folder.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 

@@ -44,7 +44,7 @@ bool IsKernels(const fs::path& path) { return path == "/proc" || path == "/sys" 
 }  // namespace
 
 bool IsImage(const fs::path& path) {
-  struct stat status {};
+  struct stat status{};
   return stat(path.c_str(), &status) == 0 && IsImage(path, status);
 }
 
@@ -58,7 +58,7 @@ bool IsInClosedFolder(const fs::path& real, std::span<const fs::path> bases) {
       return abi::user_folder::IsWithin(base.native(), above.native());
     };
     if (std::ranges::any_of(bases, is_below)) break;
-    struct stat status {};
+    struct stat status{};
     if (stat(above.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && IsOwnersOnly(status)) return true;
   }
   return false;
@@ -99,7 +99,7 @@ Result<> HostTree::Add(const fs::path& path) {
 Result<> HostTree::AddSystem() {
   const fs::path usr = TRY(AddWayTo("/usr"));
   TRY(AddEntries(usr, NodeAt(usr), [&](const fs::path& path) {
-    struct stat status {};  // Root's image is the same as anybody's.
+    struct stat status{};  // Root's image is the same as anybody's.
     const bool is_roots = geteuid() == 0 && lstat(path.c_str(), &status) == 0 && IsOwnersOnly(status);
     return is_roots || path == usr / "local" || leave_out_(path);
   }));
@@ -138,7 +138,7 @@ Result<fs::path> HostTree::AddWayTo(const fs::path& path) {
       real = part == "/" ? part : real.parent_path();
       continue;
     }
-    struct stat status {};
+    struct stat status{};
     if (lstat((real / part).c_str(), &status) != 0) return CannotPack(path);
     if (!CanBeInImage(status) || IsKernels(real / part)) {
       return Fail(ErrorKind::kBadInput, "cannot put {} in an image, which holds only ordinary files", path.native());
@@ -208,7 +208,7 @@ Result<> HostTree::AddEntries(const fs::path& real, ImageNode& folder, const Lea
   for (fs::directory_iterator entry(real, error); !error && entry != fs::directory_iterator(); entry.increment(error)) {
     const fs::path& path = entry->path();
     if (IsKernels(path) || leave_out(path)) continue;
-    struct stat status {};
+    struct stat status{};
     if (lstat(path.c_str(), &status) != 0) {
       if (errno == ENOENT) continue;  // It has just been removed.
       return CannotPack(path);
@@ -247,7 +247,7 @@ Result<> HostTree::Write(const ImageLayout& layout, const std::function<Result<>
       const MutableByteView some = MutableByteView(buffer).first(std::min(buffer.size(), size - offset));
       if ((read = file.ReadAt(offset, some))) TRY(write(some));
     }
-    struct stat status {};
+    struct stat status{};
     if (fstat(file.get(), &status) != 0 || std::cmp_not_equal(status.st_size, size) || TimeOf(status) != time_ns) {
       return Fail(ErrorKind::kBadInput, "{} changed while it was being put in an image; try again when it is complete",
                   path.native());
