@@ -27,7 +27,8 @@ int main(int, char** argv) {
 
 
 @pytest.fixture
-def job(compile_program, tmp_path):
+def job(compile_program, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # From elsewhere, an input in this closed folder would make the run private.
     (tmp_path / "netlist").write_bytes(random.randbytes(INPUT_BYTES))
     return "--input", f"netlist={tmp_path / 'netlist'}", compile_program(STAMPED)
 
