@@ -12,7 +12,7 @@ from harness.wire import number
 LIST_BIN, READ_ERA = 13, 17
 # What may be relayed.
 OFFER_FILES, OFFER_BLOBS, PUT_BLOBS, GET_BLOBS, SHOW_RUN, WATCH_RUN, OBSERVE_RUN, SHOW_TEST = 1, 2, 3, 4, 14, 15, 20, 37
-RESULTS, FIRST_PACKS = 1, 67  # PartRoles.
+RESULTS, JOB, FIRST_PACKS = 1, 2, 67  # PartRoles.
 OK = 2  # A RunStatus.
 UNAVAILABLE = 2  # An ErrorKind.
 _NAMED_BYTES = {}  # Of each part that has been seen in an entry.
@@ -110,11 +110,12 @@ class Entry:
         self.inputs = {fields.text(): fields.file() for _ in range(fields.number())}
         fields.numbers(2), fields.text(), fields.text()
         self.submit_ms = fields.numbers(8)[2] // 2
-        self.holders, self.results, self.packs = {}, None, set()
+        self.holders, self.results, self.job, self.packs = {}, None, None, set()
         for _ in range(fields.number()):
             file, role = fields.file(), fields.number()
             self.holders[file] = fields.numbers(2 * fields.number())[::2]
             self.results = file if role == RESULTS else self.results
+            self.job = file if role == JOB else self.job
             self.packs |= {file} if role >= FIRST_PACKS else set()
             _NAMED_BYTES[file] = fields.number()
 

@@ -159,7 +159,7 @@ def test_a_job_that_names_anothers_input_with_other_sizes_does_not_stall_its_rep
     mallory, chunk_bytes, chunks = start(cluster, 5), 64 << 10, 64
     (tmp_path / "netlist").write_bytes(b"".join(bytes([place]) * chunk_bytes for place in range(chunks)))
     job = "--input", f"netlist={tmp_path / 'netlist'}", compile_program(SAYS), "--", "alice"
-    run = cluster.run(*job, **as_user(cluster, "alice")).result["run"]
+    run = cluster.run(*job, cwd=tmp_path, **as_user(cluster, "alice")).result["run"]
     entry = mallory.fetch(run)
     netlist = entry.inputs["netlist"]
     prefixes = {f"{count:03}": (count * chunk_bytes, netlist[1]) for count in range(1, chunks)}

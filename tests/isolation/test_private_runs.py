@@ -162,7 +162,7 @@ def test_a_list_of_tests_cannot_name_a_file_behind_its_jobs_back(farm, design):
     tine, eve, alice = add_user(farm.cluster, "eve"), Intruder(farm.cluster, "eve"), Intruder(farm.cluster, "alice")
     program = eve.find(tine.run(design, "--", "own").result["run"]).program
     entry = alice.find(farm.of_list)
-    (tests,) = set(entry.holders) - {program, NETLIST, entry.results} - entry.packs
+    (tests,) = set(entry.holders) - {program, NETLIST, entry.results, entry.job} - entry.packs
     put(eve, *alice.read(0, [tests[1]], farm.of_list))
     with_list = added_field(2, 1, optional(file_ref(tests)))
     outcome = tine.wait(persist(lambda: eve.submit(intruder.spec(program), dict.fromkeys([program, tests], NODES), added=with_list)))
