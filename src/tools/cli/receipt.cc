@@ -31,6 +31,11 @@ bool HasName(const Fd& file, const fs::path& path) {
 
 bool IsReceiptName(std::string_view name) { return name == kReceiptName || name == kDraftName; }
 
+std::uint64_t InodeOf(const fs::path& folder) {
+  struct stat status{};
+  return stat(folder.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 Result<Receipt> Receipt::Read(const fs::path& folder) {
   const fs::path path = folder / kReceiptName;
   if (std::error_code error; !fs::is_regular_file(path, error)) return Receipt();

@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "abi/image.h"
+#include "abi/user_folder.h"
 #include "base/fd.h"
 #include "base/quoted.h"
 
@@ -50,6 +52,18 @@ bool IsOwnersOnly(const struct stat& status) {
   return (status.st_mode & (S_ISDIR(status.st_mode) ? S_IXGRP | S_IXOTH : S_IRGRP | S_IROTH)) == 0;
 }
 
+bool IsInClosedFolder(const fs::path& real, std::span<const fs::path> bases) {
+  for (fs::path above = real; above.has_relative_path(); above = above.parent_path()) {
+    const auto is_below = [&](const fs::path& base) {
+      return abi::user_folder::IsWithin(base.native(), above.native());
+    };
+    if (std::ranges::any_of(bases, is_below)) break;
+    struct stat status{};
+    if (stat(above.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && IsOwnersOnly(status)) return true;
+  }
+  return false;
+}
+
 std::uint64_t TimeOf(const struct stat& status) {
   const auto seconds = std::clamp<std::int64_t>(status.st_mtim.tv_sec, 0, abi::kLatestImageTimeNs / 1'000'000'000);
   return seconds * 1'000'000'000 + status.st_mtim.tv_nsec;
@@ -76,7 +90,10 @@ Result<> HostTree::Add(const fs::path& path) {
   const fs::path real = TRY(AddWayTo(path));
   ImageNode& node = NodeAt(real);
   if (access(real.c_str(), R_OK) != 0) return CannotPack(path);
-  return S_ISDIR(node.mode) ? AddEntries(real, node, leave_out_) : Result<>();
+  const bool is_closed = IsInClosedFolder(real, bases_);
+  if (S_ISDIR(node.mode)) return AddEntries(real, node, leave_out_, is_closed);
+  if (is_closed && node.size > 0 && !private_file_) private_file_ = real;
+  return {};
 }
 
 Result<> HostTree::AddSystem() {
