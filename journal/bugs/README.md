@@ -95,13 +95,18 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [L3002](L3002-running-tests-lose-their-logs-at-a-cancel.md) | Running tests lost their logs at a cancel, or at the end of a Slurm job | fixed |
 | [L3003](L3003-a-cancel-drops-text-that-was-shown.md) | A cancel drops the middle of a long log | partly fixed |
 | [L3004](L3004-runs-whose-holders-were-removed.md) | Once a run's holders are removed, neither their disks nor a backup bring it back | fixed |
-| [L3005](L3005-out-writes-through-a-link.md) | `--out` overwrites the user's file behind a link, and removes an input that came by a pipe | fixed for links, pipes and a stdin that was read whole; [L3709](L3709-out-removes-what-the-run-was-given.md) is left |
+| [L3005](L3005-out-writes-through-a-link.md) | `--out` overwrites the user's file behind a link, and removes an input that came by a pipe | fixed |
 | [L3006](L3006-diagnoses-are-lost.md) | A reader's `why` replaces the owner's cause, and no diagnosis outlasts etcd | fixed |
 | [L3540](L3540-other-aborts-lose-the-running-tests-logs.md) | An abort that was no cancel kept no log of any running test | partly fixed |
 | [L3543](L3543-a-cancelled-test-lacks-its-last-readings.md) | `cancel --task` did not save the test's last readings | fixed |
 | [L3546](L3546-a-stopped-tests-own-stdout-log-is-dropped.md) | A stopped test lost a file of its own that was named `stdout.log` | fixed |
+| [L3550](L3550-a-test-that-is-stopped-while-it-is-judged-loses-its-files.md) | A test that was stopped while it was being judged lost its verdict, text and files | fixed |
+| [L3611](L3611-a-signal-that-kills-a-tool-loses-its-tests-files.md) | A signal to every process lost the files of a test that waited for a tool | partly fixed |
 | [L3636](L3636-rm-gives-up-text-that-absent-nodes-have.md) | `rm` of a running job gives up text that only absent nodes have | open |
-| [L3709](L3709-out-removes-what-the-run-was-given.md) | `--out` still removes files that the run was given | open |
+| [L3709](L3709-out-removes-what-the-run-was-given.md) | `--out` still removes files that the run was given | fixed |
+| [L3761](L3761-a-test-that-gave-way-loses-its-logs.md) | A test that gave way to urgent work loses logs when it is stopped | open |
+| [L3762](L3762-a-lead-of-the-last-release-drops-shown-text.md) | During an upgrade, a lead of 0.7.0 drops the middle of text that an upgraded one had shown | open |
+| [L3764](L3764-a-verified-run-that-loses-its-lead-keeps-no-running-test.md) | A run with `--verify` that lost its lead at a cancel kept nothing of its running tests | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -230,8 +235,8 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3101](W3101-a-select-that-hangs-over.md) | A model sleeps through a select that hangs over, or through a write past a member | fixed for selects and for members of `rootp`; W3560 is left |
 | [W3102](W3102-skipping-and-forks.md) | Skipping hides a parent's conflict, crashes after a child deleted the model, and aborts for padding | fixed |
 | [W3103](W3103-inline-forks-break-two-rules.md) | One program gives three hashes, by whether a fork ran inline | fixed |
-| [W3104](W3104-a-waiver-hides-a-later-failure.md) | A waiver or an excuse hid a later error, crash, hang or wrong result | fixed for one stream; W3740 and W3741 are left |
-| [W3105](W3105-the-gate-is-green-for-a-new-bug.md) | `--fail-on new` was green for a new bug, and red for an old one in another folder | fixed for the cases below; W3570, W3740 and W3751 are left |
+| [W3104](W3104-a-waiver-hides-a-later-failure.md) | A waiver or an excuse hid a later error, crash, hang or wrong result | fixed for one stream; W3740 is left |
+| [W3105](W3105-the-gate-is-green-for-a-new-bug.md) | `--fail-on new` was green for a new bug, and red for an old one in another folder | fixed for the cases below; W3570 and W3740 are left |
 | [W3106](W3106-runs-and-tests-are-compared-with-the-wrong-ones.md) | Runs and tests were compared with the wrong ones | open |
 | [W3107](W3107-a-simulator-fails-and-its-test-passes.md) | A simulator fails, and its test passes | open |
 | [W3108](W3108-a-pass-that-is-no-evidence.md) | `pass` is met by the wrong text, a checker is cut off, and a refused job leaves its night green | open |
@@ -239,10 +244,10 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3110](W3110-a-test-runs-with-other-inputs.md) | A test runs with other keys, arguments, files or variables than its user gave | open |
 | [W3111](W3111-host-dates-change-a-commands-stimulus.md) | A file's date, or a test's place in its list, changes a command's stimulus | fixed for dates and entropy; [W3590](W3590-earlier-work-changes-a-clocks-seed.md) is left |
 | [W3112](W3112-changes-do-not-date-files.md) | Files' times leave make or Python with stale results | fixed for the cases below; [W3708](W3708-a-driver-that-logs-loads-a-stale-module.md) is left |
-| [W3113](W3113-work-takes-no-time.md) | Work takes no time, and a short program takes a second | fixed for laps that only compute, and for a program's first second; [W3591](W3591-an-unusual-lap-is-mistimed.md) and [W3702](W3702-steps-of-the-calendar-feed-each-other.md) are left |
-| [W3114](W3114-files-behind-links-are-missed.md) | Files behind a link are missing, hidden or not searched, and the suite passes | fixed for the cases below; [W3700](W3700-a-linked-folder-that-an-image-passes-through.md), [W3705](W3705-an-older-bench-hides-a-commands-log.md) and [W3707](W3707-a-link-that-goes-up-from-another-folder.md) are left |
+| [W3113](W3113-work-takes-no-time.md) | Work takes no time, and a short program takes a second | fixed for laps that only compute, and for a program's first second; [W3591](W3591-an-unusual-lap-is-mistimed.md) is left |
+| [W3114](W3114-files-behind-links-are-missed.md) | Files behind a link are missing, hidden or not searched, and the suite passes | fixed for the cases below; [W3705](W3705-an-older-bench-hides-a-commands-log.md) is left |
 | [W3115](W3115-images-guess-whose-a-folder-is.md) | A user's folder is left out of an image, and Tine's own are packed | fixed for the cases below; [W3706](W3706-copied-or-linked-results-are-left-out.md) is left |
-| [W3116](W3116-modes-and-holes-are-lost.md) | Permissions, holes and `/dev/shm` are lost between the host, the steps and `--out` | fixed for commands and steps; [W3600](W3600-hard-links-and-pipes-do-not-cross.md), [W3601](W3601-a-bench-has-no-permissions.md), [W3602](W3602-out-dates-files-at-delivery.md), [B3703](B3703-out-cannot-replace-its-own-read-only-file.md) and [W3704](W3704-a-rerun-gives-files-the-other-runs-holes.md) are left |
+| [W3116](W3116-modes-and-holes-are-lost.md) | Permissions, holes and `/dev/shm` are lost between the host, the steps and `--out` | fixed for commands and steps; [W3600](W3600-hard-links-and-pipes-do-not-cross.md), [W3601](W3601-a-bench-has-no-permissions.md) and [W3602](W3602-out-dates-files-at-delivery.md) are left |
 | [W3117](W3117-traps-are-written-over-data.md) | The kernel writes traps over a command's constants | fixed |
 | [W3118](W3118-calls-that-pretend.md) | A command's call pretends, and a failing test passes | open |
 | [W3119](W3119-timeout-after-exec-replays-otherwise.md) | A command that times out just after `exec` replays to another hash | fixed |
@@ -257,7 +262,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3128](W3128-the-page-shows-wrong-verdicts.md) | The page shows waived and cancelled tests as failed, and old history as current | open |
 | [W3500](W3500-clock-gives-few-seeds.md) | A command's clock gives only 3,600 seeds, so different seeds are one simulation | fixed |
 | [W3501](W3501-a-call-that-evaluates-its-own-model.md) | With skipping, a DPI call that evaluates its own model gives wrong values | fixed |
-| [W3547](W3547-a-stopped-tests-mapped-file-is-stale.md) | A stopped bench's mapped file lacks what was written through the mapping | open |
+| [W3547](W3547-a-stopped-tests-mapped-file-is-stale.md) | A stopped bench's mapped file lacks what was written through the mapping | partly fixed |
 | [W3560](W3560-a-write-past-a-kept-pointer.md) | A model sleeps through a bench's write past a kept pointer to an array or a port | open |
 | [W3570](W3570-a-failure-in-plain-words-beside-an-old-one.md) | The gate misses a checker's new failure in plain words, beside an old one | open |
 | [W3590](W3590-earlier-work-changes-a-clocks-seed.md) | A test that seeds itself from the clock gets another stimulus when the work before that changes | open |
@@ -265,26 +270,31 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3600](W3600-hard-links-and-pipes-do-not-cross.md) | Hard links and named pipes do not reach a test from the host, nor pipes a later step | open |
 | [W3601](W3601-a-bench-has-no-permissions.md) | A bench's inputs have no permissions, nor have its outputs unless it has steps | open |
 | [W3602](W3602-out-dates-files-at-delivery.md) | `--out` does not keep the order of files' times | open |
+| [W3612](W3612-a-tool-that-exits-at-a-signal-fails-its-test.md) | A tool that exits at an outside signal can fail its test | open |
 | [W3620](W3620-a-command-can-read-a-trap.md) | A command that reads its own instructions can find a trap there | open |
 | [W3630](W3630-why-takes-two-errors-for-one.md) | `why` takes two errors that differ only in their line for one | open |
-| [W3700](W3700-a-linked-folder-that-an-image-passes-through.md) | A linked folder is not packed if an image file has anything below it | open |
-| [W3702](W3702-steps-of-the-calendar-feed-each-other.md) | A timed loop over two files costs two seconds a round, for ever | open |
-| [W3704](W3704-a-rerun-gives-files-the-other-runs-holes.md) | A rerun that mixes two runs gives one's files the other's holes, permissions and times | open |
-| [W3705](W3705-an-older-bench-hides-a-commands-log.md) | If a list's bench was built by 0.7.0, an error in a command's log behind a link passes | open |
-| [W3706](W3706-copied-or-linked-results-are-left-out.md) | Golden files that came from an `--out` folder are left out in silence | open |
-| [W3707](W3707-a-link-that-goes-up-from-another-folder.md) | A link whose target has `other/..` is broken for the test | open |
+| [W3700](W3700-a-linked-folder-that-an-image-passes-through.md) | A linked folder is not packed if an image file has anything below it | fixed |
+| [W3702](W3702-steps-of-the-calendar-feed-each-other.md) | A timed loop over two files costs two seconds a round, for ever | fixed |
+| [W3704](W3704-a-rerun-gives-files-the-other-runs-holes.md) | A rerun that mixes two runs gives one's files the other's holes, permissions and times | fixed |
+| [W3705](W3705-an-older-bench-hides-a-commands-log.md) | If a list's bench was built by 0.7.0, an error in a command's log behind a link passes | open; the false pass that was new in 0.8.0 is now a refusal |
+| [W3706](W3706-copied-or-linked-results-are-left-out.md) | Golden files that came from an `--out` folder are left out in silence | open; fixed for copies, for links out of the packed folders, and for `--out .` |
+| [W3707](W3707-a-link-that-goes-up-from-another-folder.md) | A link whose target has `other/..` is broken for the test | fixed |
 | [W3708](W3708-a-driver-that-logs-loads-a-stale-module.md) | A driver that reads the time loads a stale module after seconds of work | open |
 | [W3723](W3723-no-cause-is-shown-in-place-of-a-cause.md) | `tine ls` shows a diagnosis with no cause in place of one with a cause | fixed |
 | [W3725](W3725-an-exported-test-runs-on-zeros.md) | An exported test runs on zeros, if it fails without printing what it read | fixed |
 | [W3740](W3740-a-known-error-hides-a-later-failure-on-the-other-stream.md) | A waived or old error hides a later failure on the other stream | open |
-| [W3741](W3741-a-waived-icarus-error-hides-a-later-stop.md) | A waived or excused `$error` hides Icarus's later `$stop` or status | open |
-| [W3743](W3743-a-killed-simulator-passes-behind-a-pipe.md) | A simulator that is killed behind a pipe passes | open |
+| [W3741](W3741-a-waived-icarus-error-hides-a-later-stop.md) | A waived or excused `$error` hides Icarus's later `$stop` or status | fixed |
+| [W3743](W3743-a-killed-simulator-passes-behind-a-pipe.md) | A simulator that is killed behind a pipe passes | fixed |
 | [W3746](W3746-forgotten-files-are-judged-by-the-spelling-of-their-names.md) | Forgotten files in the list's folder are missed, and `remove_all` fails a sound bench | open |
-| [W3747](W3747-a-job-refused-for-a-flag-leaves-its-night-green.md) | A job that is refused for a flag leaves its night green, and an empty retry turns it red | open |
+| [W3747](W3747-a-job-refused-for-a-flag-leaves-its-night-green.md) | A job that is refused for a flag leaves its night green, and an empty retry turns it red | fixed |
 | [W3748](W3748-pass-is-met-by-an-old-log-that-is-appended-to.md) | `pass` is met by the log of an earlier plain run | open |
-| [W3749](W3749-a-stop-passes-if-vvp-writes-to-a-judged-log.md) | Icarus's `$stop` passes if `vvp` writes to a file of `logs` | open |
-| [W3750](W3750-a-seed-that-only-names-vvps-log-counts.md) | A seed that only names `vvp`'s own log counts | open |
-| [W3751](W3751-an-aborted-run-sends-the-gate-back-to-an-older-baseline.md) | An aborted run sends the gate back to an older baseline | open |
+| [W3749](W3749-a-stop-passes-if-vvp-writes-to-a-judged-log.md) | Icarus's `$stop` passes if `vvp` writes to a file of `logs` | fixed |
+| [W3750](W3750-a-seed-that-only-names-vvps-log-counts.md) | A seed that only names `vvp`'s own log counts | fixed |
+| [W3751](W3751-an-aborted-run-sends-the-gate-back-to-an-older-baseline.md) | An aborted run sends the gate back to an older baseline | fixed |
+| [W3781](W3781-make-loses-its-stack.md) | A child of `vfork` takes its parent's stack away | fixed |
+| [W3785](W3785-a-fixed-mapping-counts-twice.md) | A limit counts both a `MAP_FIXED` mapping and what it replaces | fixed |
+| [W3786](W3786-a-switch-passes-the-guard.md) | After a `switch`, a command's `rdrand` and `cpuid` run on the host | fixed |
+| [W3787](W3787-java-cannot-open-a-udp-socket.md) | Java cannot open a UDP socket in a command | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -319,11 +329,11 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [S2250](S2250-large-models-hardly-skip-under-debians-verilator.md) | Under Verilator 5.006, most of a large model did not skip | fixed |
 | [S2251](S2251-a-scratch-array-keeps-its-readers-awake.md) | An array that was cleared and then set kept all its readers awake | fixed |
 | [S2252](S2252-tracing-exposes-every-array.md) | With `--trace`, a model could be slower than its ordinary build | fixed |
-| [S3201](S3201-private-files-are-shared-with-a-run.md) | A list's private files are saved with its run, for its group | fixed for files' own modes and closed subfolders; [S3701](S3701-a-closed-folder-is-shared.md) is left |
+| [S3201](S3201-private-files-are-shared-with-a-run.md) | A list's private files are saved with its run, for its group | fixed |
 | [S3202](S3202-diagnoses-and-exports-show-too-much.md) | A kept diagnosis shows hidden runs, and an export of one test has the other tests' files | fixed for diagnoses, and for runs of a whole list; S3720 is left |
 | [S3203](S3203-a-pool-is-given-every-users-jobs.md) | A pool is given every user's jobs, and two other borders are open | open |
 | [S3526](S3526-an-excerpt-outlasts-its-purged-run.md) | A run that expires and is purged lives on in its excerpt | fixed |
-| [S3701](S3701-a-closed-folder-is-shared.md) | Files in a folder of mode 700 are shared with the group, and links now pull them in | open |
+| [S3701](S3701-a-closed-folder-is-shared.md) | Files in a folder of mode 700 are shared with the group, and links now pull them in | fixed |
 | [S3720](S3720-an-export-has-the-files-of-tests-that-were-left-out.md) | An export of one test has the files of the tests that its run left out | open |
 | [S3721](S3721-a-diagnosis-ignores-assign.md) | Who sees a diagnosis does not follow `assign` | fixed |
 | [S3724](S3724-an-excerpt-outlasts-its-run-after-recover.md) | After etcd has been started over, a purged run lives on in its excerpt | fixed |
@@ -451,6 +461,12 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H3632](H3632-a-step-takes-no-checkpoint.md) | A step takes no checkpoint | open |
 | [H3633](H3633-removing-a-lead-waits-for-stdin.md) | The removal of a lead waits for a root that reads stdin | open |
 | [H3634](H3634-terminals-have-no-bound.md) | A command can open terminals without bound | open |
+| [H3760](H3760-a-warning-ends-a-script-with-a-trap-on-exit.md) | A warning from Slurm ended a bash script that had a trap on EXIT | partly fixed |
+| [H3763](H3763-shown-text-fills-the-other-disks.md) | Reading a long log filled the other holders' disks, and then the run could not be cancelled | fixed |
+| [H3780](H3780-a-reopened-pipe-never-ends.md) | `splice` never sees the end of a pipe that is opened after its writer closed | fixed |
+| [H3782](H3782-stacks-under-a-limit-are-quadratic.md) | Under `ulimit -v` or `ulimit -d`, many mappings still cost a product | fixed |
+| [H3783](H3783-a-core-of-a-sparse-memory.md) | A core of a sparse memory | open |
+| [H3784](H3784-a-small-tcp-buffer-deadlocks.md) | Small TCP buffers that are set after connecting hold less than on Linux | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -532,10 +548,10 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [B3525](B3525-an-interrupted-write-leaves-a-draft.md) | An interrupted backup or image leaves a hidden file of its size | partly fixed |
 | [B3610](B3610-a-late-message-revives-a-run-that-has-ended.md) | A late message made a lead take up a run that had ended | fixed |
 | [B3635](B3635-some-sound-flows-fail-by-name.md) | Some sound flows fail, by name | open |
-| [B3703](B3703-out-cannot-replace-its-own-read-only-file.md) | A user other than root cannot get an output over a read-only one that `--out` delivered | open |
-| [B3742](B3742-a-left-watchdog-fires-in-a-loop-over-a-pipe.md) | A sleeping watchdog or server that holds an ended pipe fails a sound test | open |
+| [B3703](B3703-out-cannot-replace-its-own-read-only-file.md) | A user other than root cannot get an output over a read-only one that `--out` delivered | fixed |
+| [B3742](B3742-a-left-watchdog-fires-in-a-loop-over-a-pipe.md) | A sleeping watchdog or server that holds an ended pipe fails a sound test | fixed |
 | [B3744](B3744-the-gate-is-red-for-old-failures-after-the-upgrade.md) | After the upgrade, the gate is red for unchanged failures | open |
-| [B3745](B3745-ghdls-analysis-is-taken-for-the-simulation.md) | `ghdl -a` is taken for the simulation, and a sound list is refused | open |
+| [B3745](B3745-ghdls-analysis-is-taken-for-the-simulation.md) | `ghdl -a` is taken for the simulation, and a sound list is refused | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
