@@ -12,6 +12,12 @@ An open bug has a test that is expected to fail. These have none, so they are no
 | A rerun with a log of 0.6.0 believes that it cannot time out | [H700](bugs/H700-a-rerun-that-hangs-is-never-stopped.md) | Such a log among the frozen data. No fix is known |
 | A node of 0.6.0 misses a revoked user's excerpt, and old tombstones have no owner | [S460](bugs/S460-a-revoked-users-excerpt-went-on.md), [S130](bugs/S130-import-takes-the-assigned-owners-copy.md) | Builds of those releases. No fix is known |
 | A wild access to the monitor, or an undefined flag in assembly, can give two outcomes | [W18](bugs/W18-wild-loads.md), [A22](bugs/A22-a-flag-past-a-computed-jump.md) | For the flags, processors of two makers. [limits.md](../docs/limits.md#what-tine-cannot-rule-out) still has both |
+| A `--file` log that was shown and then rotated is lost at `cancel --task`. Saving whole files may outlast Slurm's `KillWait` | A tester of cancels | The first was seen once, and the second is from reading |
+| `pass = "result.*[A-OK]"` passes `TIMEOUT`, and a file that only `before` wrote meets `expect` | A tester of the judge | Each was seen once |
+| A second simulation's success clears the first's OSVVM errors. Any error line is taken to explain GHDL's failing status. A cluster's refusal, as for a quota, leaves no run in its night | The same | They are from reading |
+| Lowering `RLIMIT_STACK` from a coroutine can unmap stack that is in use | A tester of the kernel's calls | It is from reading |
+| Colleagues' diagnoses can fill a run's 32 KiB and keep out the owner's. An import passes over a cause if the run already has a diagnosis with none | A tester of diagnoses | They are from reading |
+| A cluster at level 10 imports a run of rules 16. One damaged data folder stops the import of those beside it | A tester of backups | The first was seen once, and the second is from reading |
 
 ## A wait, an abort or an error
 
@@ -25,3 +31,4 @@ An open bug has a test that is expected to fail. These have none, so they are no
 | A job that fits alone can be aborted for others' holes in the heap, and a takeover with a large log may pass `--memory` | [H2502](bugs/H2502-a-new-lead-passes-its-memory-with-a-large-log.md), [H963](bugs/H963-a-job-is-blamed-for-the-holes-of-others.md) | A heap with such holes, made at will. The takeover was never tried |
 | A hung member's ports may be given away. After a power cut while a member catches up, all seven are needed | [H472](bugs/H472-drain-takes-a-hung-members-ports.md), [L681](bugs/L681-a-promoted-learner-hides-its-log.md) | Two faults, each at its moment |
 | The administrator's commands may stall after the nodes and etcd go back behind that folder. A job with 4 MiB of stdin was aborted in 2 of 8 trials on a small, full node | [attacks.md](attacks.md) | Nobody has followed either lead |
+| After a node restarted, a run with `--verify` sometimes left a test waiting for a slot for over a minute | The test of [L3764](bugs/L3764-a-verified-run-that-loses-its-lead-keeps-no-running-test.md), which no longer restarts nodes | Its cause |

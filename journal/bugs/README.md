@@ -193,24 +193,24 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W310](W310-blame-cut-its-lines-and-named-absent-hardware.md) | `blame` stopped at 12 lines, and named lines that are not in the design | fixed |
 | [W311](W311-verilator-5-054-lost-every-name.md) | With Verilator 5.054 a program had no RTL names, and the link did not say so | fixed |
 | [W320](W320-variable-dropped-in-silence.md) | A bench got none of the user's variables, and its default passed | fixed |
-| [W321](W321-own-plusarg-loses.md) | A test's own plusarg lost to the list's default | fixed |
+| [W321](W321-own-plusarg-loses.md) | A test's own plusarg lost to the list's default | fixed for a bench that takes one value; W3110 is left |
 | [W322](W322-pass-that-anything-satisfies.md) | A `pass` that nearly any line satisfies passed a failed test | fixed |
 | [W323](W323-line-ends-of-a-console.md) | A console's LF CR hid a line from an anchored `fail` | fixed |
 | [W324](W324-known-failure-is-new-each-night.md) | A known failure was new again on each night's seeds | fixed |
 | [W325](W325-time-left-far-too-short.md) | `tine tests` said that 0.05 s were left when 34 were | fixed |
-| [W326](W326-seeds-that-never-reach-the-bench.md) | Seeds that never reached the bench passed as different tests | fixed |
+| [W326](W326-seeds-that-never-reach-the-bench.md) | Seeds that never reached the bench passed as different tests | fixed for a seed that never arrives; W3109 is left |
 | [W330](W330-a-rerun-replaced-the-summed-coverage.md) | A rerun replaced the night's summed coverage | fixed |
 | [W331](W331-diff-compared-different-seeds.md) | `diff` compared different seeds in silence | fixed |
 | [W400](W400-pass-in-another-script-or-blank.md) | A `pass` of another script, or with a blank beside its bar, passed a failed test | fixed |
 | [W401](W401-a-signed-number-was-a-plusarg.md) | A number with a sign was taken for a plusarg | fixed |
-| [W410](W410-last-lines-through-tee-are-lost.md) | A script that logs through `tee` passes with an error | fixed |
+| [W410](W410-last-lines-through-tee-are-lost.md) | A script that logs through `tee` passes with an error | fixed for the cases below; W3108 is left |
 | [W411](W411-log-behind-a-link-is-not-searched.md) | A command's log that is a symbolic link is not searched | fixed |
 | [W412](W412-shared-mapping-shows-old-bytes.md) | A command's shared mapping shows a file's old bytes | fixed |
-| [W413](W413-seed-need-not-reach-a-command.md) | One simulation of a command counts as many seeds | fixed |
+| [W413](W413-seed-need-not-reach-a-command.md) | One simulation of a command counts as many seeds | fixed for a seed that never arrives; W3109 is left |
 | [W440](W440-blame-of-a-two-way-port.md) | `blame` of an `inout` or `ref` port left out the lines outside its module | fixed |
 | [W441](W441-blame-of-files-of-one-name.md) | `blame` did not tell apart files of one name | fixed |
 | [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
-| [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed |
+| [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed for the count; W3109 is left |
 | [W661](W661-an-excuse-hides-a-stop.md) | An excused line made a test pass whatever else Verilator had counted | fixed |
 | [W667](W667-a-waiver-hides-errors-that-uvm-counts.md) | A waiver hid errors that only UVM's summary showed | fixed |
 | [W710](W710-errors-in-a-steps-logs-pass.md) | An error of Icarus, GHDL or cocotb in a log that a step wrote passes | fixed |

@@ -1,6 +1,6 @@
 # W321: a test's own plusarg lost to the list's default
 
-**Status:** fixed
+**Status:** fixed for a bench that takes one value; W3110 is left
 
 **Found by:** a trial as a new user.
 

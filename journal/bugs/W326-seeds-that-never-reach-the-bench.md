@@ -1,6 +1,6 @@
 # W326: seeds that never reached the bench passed as different tests
 
-**Status:** fixed
+**Status:** fixed for a seed that never arrives; W3109 is left
 
 **Found by:** a trial as a new user.
 

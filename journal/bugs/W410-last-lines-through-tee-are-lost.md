@@ -1,6 +1,6 @@
 # W410: a script that logs through `tee` passes with an error
 
-**Status:** fixed
+**Status:** fixed for the cases below; W3108 is left
 
 **Found by:** an independent tester of commands.
 

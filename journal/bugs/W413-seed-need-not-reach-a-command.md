@@ -1,6 +1,6 @@
 # W413: one simulation of a command counts as many seeds
 
-**Status:** fixed
+**Status:** fixed for a seed that never arrives; W3109 is left
 
 **Found by:** an independent tester of commands.
 

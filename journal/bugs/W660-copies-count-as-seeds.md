@@ -1,6 +1,6 @@
 # W660: copies of one run were reported as different seeds
 
-**Status:** fixed
+**Status:** fixed for the count; W3109 is left
 
 **Found by:** a review of what [W326](W326-seeds-that-never-reach-the-bench.md)'s fix had left.
 
