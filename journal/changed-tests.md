@@ -1089,3 +1089,28 @@ A node that stops by itself reaps its etcd. One that is ended by a second signal
 | That test, and the first of `test_slurm.py`, wait for etcd to be gone, where they looked once | No node may be left when the command returns, as before. An etcd that stays still fails the test |
 
 A second reader found that right by the manual, which promises that the nodes are stopped, but **slightly weaker**: the tests would now miss a node that ended without reaping its etcd. `tine-slurm` sends only one signal, so the cause stays unconfirmed.
+
+## The changes for 0.8.0
+
+A second reader read each change to a test, harness or simulator check of f1de0823, up to ec8fadb3, and ran none. "Overtaken" means that [the changelog](../CHANGELOG.md) has the new behaviour.
+**Three changes are weaker**, and come first. No fault test's limits, timing, faults or seeds were eased, and the simulator has no new excuse for an old check.
+
+| Change | Verdict |
+|---|---|
+| `test_a_long_log_is_followed_and_kept_whole` | Overtaken, and stricter about what is kept. But **weaker**: it was the only test of the warning that a log "no longer begins" with what was printed, which the manual still promises |
+| `Proposal.AnAbortIsNotLeftToALeadThatMayBeCutOff` | Wrong: it let an abort leave what was shown on one disk ([L3001](bugs/L3001-what-was-shown-is-left-on-too-few-disks.md)). It now demands a wait if one node is down and one silent. But **weaker**: the case of one full disk and one silent node was dropped, where it should have been reversed |
+| The planted bugs of `suites/tools.patch` | The two that were edited are the same bugs. But **weaker**: the hunk for `inquiry.cc` has not applied since 9a635adc, so the patch plants nothing. `test_every_bug_can_still_be_planted` looks in no subfolder |
+| `shown_text_test.cc` | Overtaken, and stricter: every shown byte must be kept, alike by a cancel and an abort. The bound on saved bytes became an exact count, and 16 MiB of memory. The seeds and sizes are the same, but a third of the looks are now a page's |
+| `test_flows_have_one_answer_while_nodes_are_killed_paused_and_restarted`, a fault test, and `test_commands_that_fit_only_in_turn_all_pass` name `{seed}` | Overtaken: Python's entropy no longer stands for a seed. As strict: neither script reads the new word, and the faults, seeds and assertions are the same |
+| Simulator: `AllowLoss` in two old scenarios | As strict. It spares them only a new check, and both may give up all three copies. The new check of an abort's copies always allows one to be missing, which is wider than L3001's exception |
+| `intruder.py` knows a job that is kept apart from its entry | As strict: exactly one file must still be left as the list, and the forged job must still be refused |
+| Three tests of sharing and backups submit from their input's folder | Overtaken: from elsewhere, a closed folder makes the run private. They demand the same |
+| The tests of W7, W196, W222, A14, A18, A20 and NPD1 are expected to fail | They were wrong, since they demanded a wrong answer. As strict: only that very answer counts as the expected failure, and any other fails them |
+| `test_a_cluster_takes_commands_only_once_its_upgrade_is_finished` | Overtaken, and as strict. It also demands a refusal at level 10, which is the open bug H3520 |
+| `--failed-in` is given `say=more`, where `exit=0` replaced the run's argument | Overtaken. By itself it would pass if the new argument were ignored, but `test_failed_in_adds_to_the_runs_arguments` demands the exact words |
+| A busy process on stdout, and a seed that Python drew, now fail | Overtaken, and as strict: each must have its reason |
+| The models of waivers, history and included lists, and the outside judge's steps | Overtaken. Each still demands one exact answer. The refusal that the model of lists avoids has its own test |
+| Generated ages are from 1973 on, and `test_rerun.py` calls its file `rom.hex` | Overtaken: a date in 1970 and a forgotten file now fail a bench, and each has a test. They demand the same |
+| The decoder's fuzzer accepts shifts of 16 bits | Overtaken, and as strict: a count over 16, or one in `%cl` that the kernel would not check, is still a disagreement |
+| `signature_test.cc` expects no folder in a source's name | Overtaken: an error is the same in every checkout |
+| Levels, renamed types, and options of the harness | They follow the code |
