@@ -1093,7 +1093,7 @@ A second reader found that right by the manual, which promises that the nodes ar
 ## The changes for 0.8.0
 
 A second reader read each change to a test, harness or simulator check of f1de0823, up to ec8fadb3, and ran none. "Overtaken" means that [the changelog](../CHANGELOG.md) has the new behaviour.
-**Three changes are weaker**, and come first. No fault test's limits, timing, faults or seeds were eased, and the simulator has no new excuse for an old check.
+**Three changes were weaker**, and come first. Each was then restored as the reader asked, the first by `test_a_follower_is_told_when_a_log_is_rewritten`. No fault test's limits, timing, faults or seeds were eased, and the simulator has no new excuse for an old check.
 
 | Change | Verdict |
 |---|---|

@@ -177,6 +177,31 @@ def test_a_long_log_is_followed_and_kept_whole(tine, compile_program, tmp_path):
     assert set(followed.stdout) == {".", "\n"} and "no longer begins" not in followed.stderr, followed.stderr
 
 
+REWRITER = r"""
+#include <fcntl.h>
+#include <unistd.h>
+#include <string>
+int main() {
+  const int log = open("sim.log", O_WRONLY | O_CREAT, 0644);
+  for (long round = 0;; ++round) {
+    const std::string line = "round " + std::to_string(round) + "\n";
+    if (pwrite(log, line.data(), line.size(), 0) < 0) return 1;
+    for (volatile int i = 0; i < 1'000'000; i = i + 1) continue;
+  }
+}
+"""
+
+
+def test_a_follower_is_told_when_a_log_is_rewritten(tine, compile_program, tmp_path):
+    run = tine.submit("--tests", write_list(tmp_path, {"t": []}), compile_program(REWRITER))
+    try:
+        wait_until(lambda: "round" in tine("logs", run, "--task", "t", "--file", "sim.log").stdout, "it has begun")
+        following = tine.start("logs", run, "--task", "t", "--file", "sim.log", "--follow")
+        wait_until(lambda: "no longer begins with all that is above" in following.text_so_far("stderr"), "the follower is told")
+    finally:
+        tine.check("cancel", run)
+
+
 def test_what_is_no_test_is_named(tine, compile_program, tmp_path):
     program = compile_program(SUBJECT)
     listed = tine.run("--tests", write_list(tmp_path, {"one": ["say=é"]}), program).result["run"]

@@ -230,7 +230,7 @@ def test_the_promises_hold_and_a_doctored_record_breaks_each(tmp_path):
 
 @pytest.mark.skipif(not shutil.which("git"), reason="needs git")
 def test_every_bug_can_still_be_planted():
-    for patch in (REPO / "tests/planted").glob("*.patch"):
+    for patch in (REPO / "tests/planted").rglob("*.patch"):
         subprocess.run(["git", "apply", "--check", patch], cwd=REPO, check=True)
 
 

@@ -116,7 +116,7 @@ int main() {
 
 @pytest.mark.parametrize("later", ["", " + std::chrono::hours(30)"])
 def test_a_bench_that_copies_a_files_time_fails_by_name_if_it_has_an_after(later, tine, tmp_path, compile_program):
-    """W946 and X20."""
+    """W946 and W3116."""
     listed = write_list(tmp_path, {"early": {"before": "true"}, "late": {"after": "true"}}, image=str(image_of("stat")))
     ran = tine.run("--tests", listed, compile_program(COPIES_A_TIME.replace('time("c")', f'time("c"){later}')))
     told = by_name(tine, ran.result["run"])

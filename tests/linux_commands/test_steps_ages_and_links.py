@@ -37,7 +37,7 @@ def test_after_dates_no_file_with_a_time_that_before_has_used(run_list):
 
 
 def test_the_clock_of_after_goes_on_from_that_of_before(run_list):
-    """X20. The files of the earlier parts are dated in between."""
+    """The files of the earlier parts are dated in between."""
     waits = {"brief": "", "days": "perl -e 'sleep 300000';"}
     tests = {name: {"before": f"{wait} date >made; date +%s", "args": ["write=log,7"]} for name, wait in waits.items()}
     ran = run_list(tests, image=str(image_of("date", "perl", "stat")), after="stat -c %Y made log; date +%s")

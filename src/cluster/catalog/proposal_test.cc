@@ -53,6 +53,7 @@ TEST(Proposal, AnAbortIsNotLeftToALeadThatMayBeCutOff) {
   entry.progress.emplace();
   EXPECT_EQ(CarryOut(entry, view, unreached).error().kind, ErrorKind::kUnavailable);
   EXPECT_TRUE(CarryOut(entry, view, {{NodeId{2}, kSilent}}));
+  EXPECT_FALSE(CarryOut(entry, view, {{NodeId{1}, kDiskFull}, {NodeId{2}, kSilent}}));
   view.live.erase(NodeId{1});
   EXPECT_TRUE(CarryOut(entry, view, {}));
   EXPECT_FALSE(CarryOut(entry, view, unreached));
