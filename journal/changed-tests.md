@@ -1114,3 +1114,5 @@ A second reader read each change to a test, harness or simulator check of f1de08
 | The decoder's fuzzer accepts shifts of 16 bits | Overtaken, and as strict: a count over 16, or one in `%cl` that the kernel would not check, is still a disagreement |
 | `signature_test.cc` expects no folder in a source's name | Overtaken: an error is the same in every checkout |
 | Levels, renamed types, and options of the harness | They follow the code |
+
+After that reading, `test_a_night_is_listed_cancelled_waited_for_and_exported_as_one` was made to leave each run's receipt out of its comparison. A night's folders had none in 0.7.0, and a receipt has its folder's inode. That change had no second reader.

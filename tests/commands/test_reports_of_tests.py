@@ -154,7 +154,10 @@ def test_a_night_is_listed_cancelled_waited_for_and_exported_as_one(anywhere, be
     anywhere.check("export", "--night", "friday", tmp_path / "kept")
     elsewhere = {"TINE_HOME": str(tmp_path / "elsewhere"), "TINE_CLUSTER": ""}
     assert sorted(anywhere.check("import", tmp_path / "kept", env=elsewhere).split()) == sorted(runs)
-    assert anywhere("wait", "--night", "friday", collect=True, env=elsewhere).files == waited.files
+    again = anywhere("wait", "--night", "friday", collect=True, env=elsewhere)
+    for run in runs:  # A receipt names its own folder.
+        del again.files[f"{run}/.tine-out"], waited.files[f"{run}/.tine-out"]
+    assert again.files == waited.files
 
 
 def test_a_running_job_shows_what_runs_and_the_verdicts_behind_a_hung_test(anywhere, bench, tmp_path):
