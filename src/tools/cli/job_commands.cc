@@ -60,15 +60,26 @@ Result<> CancelPatiently(RunService& service, RunId run, Console& console) {
   }
 }
 
+// Once the run exists.
+void WarnIfPrivate(const Job& job, const std::string& cluster) {
+  if (cluster.empty() || !job.private_file()) return;
+  Console().Say(
+      fmt::format("tine: warning: only you may read {}, so your groups cannot read this run; to share runs, "
+                  "move that file away or let your group read it",
+                  Quoted(job.private_file()->native())));
+}
+
 // Submits the job and stays with it. If we are interrupted, so is the run. The caller keeps `interruption`, so that
 // whatever the run has to show is delivered whole.
-Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruption>& interruption, Console& console,
-                        const Destinations* destinations, PrivateCluster* own_nodes = nullptr) {
+Result<Manifest> Attend(Job& job, RunService& service, const std::string& cluster,
+                        std::optional<Interruption>& interruption, Console& console, const Destinations* destinations,
+                        PrivateCluster* own_nodes = nullptr) {
   TRY(job.Store(service, /*attended=*/true));
   interruption.emplace();  // The run exists before we hear that it does.
   const RunId run = TRY(job.Submit(service));
   if (own_nodes != nullptr) TRY(own_nodes->Announce(run, job.spec()));
   console.Say("tine: run " + ToString(run));
+  WarnIfPrivate(job, cluster);
   Watcher watcher = destinations != nullptr ? WatchFor(*destinations, console) : WatchOn(console);
   watcher.world = job.world();
   watcher.stop = interruption->token();
@@ -82,25 +93,16 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
   const std::unique_ptr<PrivateCluster> cluster =
       TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
   TRY(job.Store(home, /*attended=*/true));
-  Manifest manifest =
-      TRY(Attend(job, cluster->service(), interruption, console, /*destinations=*/nullptr, cluster.get()));
+  Manifest manifest = TRY(
+      Attend(job, cluster->service(), /*cluster=*/"", interruption, console, /*destinations=*/nullptr, cluster.get()));
   manifest.spec.user = job.spec().user;  // That cluster knew only its administrator.
   return cluster->Keep(std::move(manifest));
-}
-
-void WarnIfPrivate(const Job& job, const std::string& cluster) {
-  if (cluster.empty() || !job.private_file()) return;
-  Console().Say(
-      fmt::format("tine: warning: only you may read {}, so your groups cannot read this run; to share runs, "
-                  "move that file away or let your group read it",
-                  Quoted(job.private_file()->native())));
 }
 
 Result<Job> Prepare(const Flags& flags, RunService& service) {
   Result<Job> job = Job::Prepare(flags.job, service);
   if (job) {
     WarnIfToolsCannotStart(flags.job.program, flags.cluster);
-    WarnIfPrivate(*job, flags.cluster);
     for (const std::string& warning : job->warnings()) Console().Say("tine: warning: " + OneLine(warning));
   } else if (job.error().kind != ErrorKind::kUnavailable) {
     return std::unexpected(RecordRefusal(flags.job, job.error(), service));
@@ -127,8 +129,9 @@ Result<ExitCode> Run(const Flags& flags) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
   if (!destinations.out_folder.empty()) destinations.mirrors = std::make_shared<Mirrors>(destinations.out_folder);
-  return Deliver(*service, flags.cluster, TRY(Attend(job, *service, interruption, console, &destinations)),
-                 destinations, console, flags.resources.memory_bytes);
+  return Deliver(*service, flags.cluster,
+                 TRY(Attend(job, *service, flags.cluster, interruption, console, &destinations)), destinations, console,
+                 flags.resources.memory_bytes);
 }
 
 Result<ExitCode> Submit(const Flags& flags) {
@@ -136,6 +139,7 @@ Result<ExitCode> Submit(const Flags& flags) {
   Job job = TRY(Prepare(flags, *service));
   TRY(job.Store(*service, /*attended=*/false));
   const RunId run = TRY(job.Submit(*service));
+  WarnIfPrivate(job, flags.cluster);
   Console console;
   console.Print(abi::Stream::kStdout, ToString(run) + "\n");
   TRY(console.status());
