@@ -1,5 +1,6 @@
 """etcd may go back to before a run was purged, when its files are gone."""
 
+import contextlib
 import json
 
 from harness.build import REPO
@@ -58,8 +59,10 @@ def test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it(star
         cluster.check("bin", "purge", run)
         file = data_of(cluster, "n0") / "tombstones" / run
         wait_until(file.exists, "n0 has saved the tombstone")
-        file.unlink()
-        file.mkdir()  # Reading it gives an error, as from a bad sector.
+        while not file.is_dir():  # The purge and the node's own review each write it.
+            file.unlink()
+            with contextlib.suppress(FileExistsError):
+                file.mkdir()  # Reading it gives an error, as from a bad sector.
         site.back_up()
         site.kill(0)
         site.start()
