@@ -1115,4 +1115,4 @@ A second reader read each change to a test, harness or simulator check of f1de08
 | `signature_test.cc` expects no folder in a source's name | Overtaken: an error is the same in every checkout |
 | Levels, renamed types, and options of the harness | They follow the code |
 
-After that reading, `test_a_night_is_listed_cancelled_waited_for_and_exported_as_one` was made to leave each run's receipt out of its comparison. A night's folders had none in 0.7.0, and a receipt has its folder's inode. That change had no second reader.
+After that reading, `test_a_night_is_listed_cancelled_waited_for_and_exported_as_one` was made to leave each run's receipt out of its comparison. A night's folders had none in 0.7.0, and a receipt has its folder's inode. And `test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it` failed once in its set-up, since a node writes a tombstone twice, as it did in 0.7.0. It now tries until its folder is in place. A second reader found both old tests wrong, and both new ones as strict.
