@@ -2,6 +2,7 @@
 
 It measures the cluster while idle, submits the jobs, and measures it while full. Then people poll, and an urgent job is
 submitted every two seconds, until all the jobs have ended: cause any faults meanwhile. Every answer is compared with one node's.
+With --burst they do so from the first submission on, and nothing else is measured. recovery.py reads the record.
 The cluster needs the users user0 to user19, in one group.
 """
 
@@ -22,6 +23,7 @@ import time
 from collections.abc import Callable
 from http.client import HTTPException
 from pathlib import Path
+from typing import TextIO
 
 import gauges
 import jobs
@@ -70,7 +72,8 @@ def describe(requests: list[Request]) -> str:
 
 
 class Crowd:
-    def __init__(self, cluster: ClusterClient) -> None:
+    def __init__(self, cluster: ClusterClient, record: TextIO) -> None:
+        self._record = record
         self.requests: list[Request] = []  # In the order in which they ended.
         self.runs: dict[str, int] = {}  # With each one's variant.
         self._cluster, self._program = cluster, build.compile_program(NAPS)
@@ -83,7 +86,9 @@ class Crowd:
             act()
         except (OSError, HTTPException, RuntimeError, subprocess.TimeoutExpired) as failure:
             error = str(failure) or repr(failure)
-        self.requests.append(Request(kind, began, time.time() - began, error))
+        request = Request(kind, began, time.time() - began, error)
+        self.requests.append(request)
+        self._record.write(json.dumps(dataclasses.asdict(request)) + "\n")
 
     def tine(self, number: int, *words: object) -> str:
         command, env = [str(word) for word in (build.TINE, *words)], self._users[number % len(self._users)].env
@@ -111,17 +116,22 @@ class Crowd:
         if (status := get_page(self._users[number % len(self._users)], random.choice(self._addresses), "/api/night/1d")[0]) != 200:
             raise RuntimeError(f"status {status}")
 
+    def _list(self, number: int) -> None:
+        if unread := self.tine(number, "ls").count("could not be read"):
+            raise RuntimeError(f"partial: {unread} runs could not be read")
+
     def poll(self, number: int, done: threading.Event) -> None:
         """A third each use `ls`, `tests` and the page, which they ask of any node, up or down."""
         acts: dict[str, Callable[[], object]] = {
-            "ls": lambda: self.tine(number, "ls"),
+            "ls": lambda: self._list(number),
             "tests": lambda: self.tine(number, "tests", random.choice(list(self.runs))),
             "page": lambda: self._page(number),
         }
         kind, pause_s = list(acts)[number % 3], random.uniform(0, POLL_PERIOD_S)
         while not done.wait(pause_s):
             start = time.monotonic()
-            self.timed(kind, acts[kind])
+            if self.runs:
+                self.timed(kind, acts[kind])
             pause_s = max(0, start + POLL_PERIOD_S - time.monotonic())
 
     def tiny_job(self, number: int) -> list[object]:
@@ -178,25 +188,36 @@ def main() -> None:
     parser.add_argument("--test-seconds", type=float, default=120, help="on average")
     parser.add_argument("--at-once", type=int, default=200, help="submissions")
     parser.add_argument("--people", type=int, default=200, help="who each poll every ten seconds")
+    parser.add_argument("--burst", action="store_true", help="people poll while the jobs are submitted")
     parser.add_argument("--record", type=Path, required=True, help="gets a line of JSON for each request")
     options = parser.parse_args()
     socket.setdefaulttimeout(PATIENCE_S)  # A host that loses its power closes no connection.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with tempfile.TemporaryDirectory(prefix="tine-crowd-") as folder, ClusterClient(folder, options.cluster) as cluster:
+    with (
+        tempfile.TemporaryDirectory(prefix="tine-crowd-") as folder,
+        ClusterClient(folder, options.cluster) as cluster,
+        options.record.open("w", buffering=1) as record,
+    ):
         cluster.check("cluster", "tools", "--set", "sleep")
-        crowd, done = Crowd(cluster), threading.Event()
-        show_costs("idle", cluster)
-        crowd.submit(options.jobs, options.tests, options.test_seconds, options.at_once)
-        say(describe(crowd.requests))
-        time.sleep(WINDOW_S)
-        show_costs("full", cluster)
+        crowd, done = Crowd(cluster, record), threading.Event()
+
+        def submit() -> None:
+            crowd.submit(options.jobs, options.tests, options.test_seconds, options.at_once)
+            say(describe(crowd.requests))
+
+        if not options.burst:
+            show_costs("idle", cluster)
+            submit()
+            time.sleep(WINDOW_S)
+            show_costs("full", cluster)
         with concurrent.futures.ThreadPoolExecutor(options.people + 1) as pool:
             going = [pool.submit(crowd.run_urgent_jobs, done), *(pool.submit(crowd.poll, each, done) for each in range(options.people))]
             try:
+                if options.burst:
+                    submit()
                 crowd.watch()
             finally:
                 done.set()
-                options.record.write_text("".join(json.dumps(dataclasses.asdict(request)) + "\n" for request in crowd.requests[:]))
         for each in going:
             each.result()
         say(describe(crowd.requests))

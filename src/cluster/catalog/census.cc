@@ -4,12 +4,15 @@
 
 #include "base/error_code.h"
 #include "base/small_file.h"
+#include "base/wakeup.h"
 #include "cluster/catalog/upkeep.h"
 
 namespace tine {
 namespace {
 
 constexpr const char* kKey = "/tine/census";
+constexpr const char* kNotePrefix = "/tine/heard/";
+constexpr std::chrono::milliseconds kTurnPerNode{3};
 constexpr std::uint8_t kVersion = 4;
 constexpr const char* kSeveralHomes = "several";
 constexpr std::uint32_t kMostAwayOfThreeVoters = 1;
@@ -21,6 +24,14 @@ constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
     "left has its result; submit it again";
 constexpr const char* kOnlyProposed = "etcd went back to an earlier state, and a node has a result that was proposed";
+
+// That a node has put back its runs, and may be heard.
+struct Note {
+  etcd::Era era{};
+  NodeId node{};
+  bool disk_is_blank = false;
+  TINE_FIELDS(era, node, disk_is_blank)
+};
 
 // As many as are left when two members are away.
 std::size_t FewestInformed(const ClusterConfig& cluster) { return std::max(cluster.etcd.size(), kCopies + 2) - 2; }
@@ -132,40 +143,77 @@ Result<bool> CensusTable::Awaits(etcd::KeyValueStore& bare, etcd::Era era, NodeI
 
 Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change) {
   while (true) {
-    const auto [before, revision] = TRY(Read());
-    Census census = before;
-    const bool is_new = before.era != era();
-    // The disks that it counted will not be counted again.
-    const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
-    if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard, .home = before.home};
-    if (is_new && carries_over) census.lost = before.lost;
-    if (is_new && !before.unheard.empty()) {
-      census.seated = before.seated;
-      // Members will speak of the latest history from now on. What is not yet known of the one before never will be.
-      census.most_away =
-          std::min(before.most_away, before.informed < FewestInformed(cluster) ? kMostAwayOfThreeVoters : UINT32_MAX);
-    }
-    // The last census is lost, and it may have been waiting for the members of an etcd before the last.
-    if (before.era == etcd::Era::kUnknown && !store_.is_first_era()) census.most_away = kMostAwayOfThreeVoters;
-    if (is_new) {
-      // A node that is leaving may only just have lost its seat, or its vote.
-      const std::vector<NodeId> leaving = cluster.Leaving();
-      for (const NodeId node : leaving) NoteSeat(census, node);
-      if (leaving.size() >= 2) census.most_away = std::min(census.most_away, kMostAwayOfThreeVoters);
-    }
-    if (is_new || !census.unheard.empty()) census.Follow(cluster);
-    change(census);
-    // A node that remembered an earlier era would have ended this one. So the disks were blank because they are new.
-    if (store_.is_first_era() && census.era == era() && census.unheard.empty()) {
-      census = {.era = census.era, .listed = census.listed, .home = census.home};
-    }
-    const bool is_completed = census.unheard.empty() && (is_new || !before.unheard.empty());
-    if (is_completed) census.home = Home();
-    if (!census.unheard.empty() && HasBeenElsewhere()) census.home = {};
-    if (census == before) return census;
-    const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
-    if (TRY(store_.Commit({{{kKey, revision}}, {put}})).succeeded) return census;
+    if (std::optional<Census> census = TRY(Replace(TRY(Read()), cluster, change))) return *std::move(census);
   }
+}
+
+Result<Census> CensusTable::Hear(const ClusterConfig& cluster, etcd::Era era, NodeId self, bool disk_is_blank,
+                                 bool may_be_last, const std::stop_token& stop) {
+  for (std::uint64_t tries = 1;; ++tries) {
+    const Stored stored = TRY(Read());
+    const bool is_awaited = stored.census.era == era && std::ranges::count(stored.census.unheard, self) > 0;
+    std::vector<etcd::Entry> notes = is_awaited ? TRY(store_.List(kNotePrefix)).entries : std::vector<etcd::Entry>();
+    const auto hear = [&](Census& latest) {
+      if (latest.era != era) return;
+      for (const etcd::Entry& entry : notes) {
+        const Result<Note> note = Decode<Note>(AsBytes(entry.value), "census");
+        if (note && !entry.damaged && note->era == era && note->node != self) {
+          latest.Hear(note->node, note->disk_is_blank);
+        }
+      }
+      if (may_be_last || latest.unheard.size() > 1) latest.Hear(self, disk_is_blank);
+    };
+    // A note that is left in between goes unheard, and its node tries again after its pause.
+    std::optional<Census> census = TRY(Replace(stored, cluster, hear, {etcd::Delete{kNotePrefix, /*prefix=*/true}}));
+    if (census) return *std::move(census);
+    if (!is_awaited) continue;
+    // With a condition, it holds only in the era in which the runs were put back.
+    const std::string key = kNotePrefix + ToString(self);
+    const auto own = std::ranges::find(notes, key, &etcd::Entry::key);
+    TRY(store_.Commit({{{key, own == notes.end() ? 0 : own->modified}},
+                       {etcd::Put{key, std::string(AsText(Encode(Note{era, self, disk_is_blank})))}}}));
+    const std::uint64_t turn = std::to_underlying(KeyFor(PlacementKey{tries}, self)) % stored.census.unheard.size();
+    if (!Sleep(static_cast<int>(turn) * kTurnPerNode, stop)) return Fail(ErrorKind::kCancelled, "stopped");
+  }
+}
+
+Result<std::optional<Census>> CensusTable::Replace(const Stored& stored, const ClusterConfig& cluster,
+                                                   const std::function<void(Census&)>& change,
+                                                   std::vector<etcd::Operation> more) {
+  const Census& before = stored.census;
+  Census census = before;
+  const bool is_new = before.era != era();
+  // The disks that it counted will not be counted again.
+  const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
+  if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard, .home = before.home};
+  if (is_new && carries_over) census.lost = before.lost;
+  if (is_new && !before.unheard.empty()) {
+    census.seated = before.seated;
+    // Members will speak of the latest history from now on. What is not yet known of the one before never will be.
+    census.most_away =
+        std::min(before.most_away, before.informed < FewestInformed(cluster) ? kMostAwayOfThreeVoters : UINT32_MAX);
+  }
+  // The last census is lost, and it may have been waiting for the members of an etcd before the last.
+  if (before.era == etcd::Era::kUnknown && !store_.is_first_era()) census.most_away = kMostAwayOfThreeVoters;
+  if (is_new) {
+    // A node that is leaving may only just have lost its seat, or its vote.
+    const std::vector<NodeId> leaving = cluster.Leaving();
+    for (const NodeId node : leaving) NoteSeat(census, node);
+    if (leaving.size() >= 2) census.most_away = std::min(census.most_away, kMostAwayOfThreeVoters);
+  }
+  if (is_new || !census.unheard.empty()) census.Follow(cluster);
+  change(census);
+  // A node that remembered an earlier era would have ended this one. So the disks were blank because they are new.
+  if (store_.is_first_era() && census.era == era() && census.unheard.empty()) {
+    census = {.era = census.era, .listed = census.listed, .home = census.home};
+  }
+  const bool is_completed = census.unheard.empty() && (is_new || !before.unheard.empty());
+  if (is_completed) census.home = Home();
+  if (!census.unheard.empty() && HasBeenElsewhere()) census.home = {};
+  if (census == before) return census;
+  more.emplace_back(etcd::Put{kKey, std::string(AsText(Encode(kVersion, census)))});
+  if (TRY(store_.Commit({{{kKey, stored.revision}}, std::move(more)})).succeeded) return census;
+  return std::nullopt;
 }
 
 Result<Census> CensusTable::ReadPresent() {
@@ -214,7 +262,7 @@ Result<> CensusTable::SaveHome(bool is_shared) {
   return {};
 }
 
-Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& census) const {
+std::vector<NodeId> CensusTable::AwaitedToAdmit(const ClusterConfig& cluster, const Census& census) const {
   std::vector<NodeId> awaited = census.unheard;
   if (site_) {
     // What went back in place has left nothing behind. Any other etcd may have its predecessor running beside it.
@@ -231,14 +279,17 @@ Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& ce
     if (awaited.size() <= std::min(census.most_away, may_have_had_three_voters ? kMostAwayOfThreeVoters : UINT32_MAX))
       awaited.clear();
   }
-  if (awaited.empty()) return {};
-  return Fail(ErrorKind::kUnavailable,
-              "etcd {}, and no job is taken while {} could go on with the old one; start them{}, or if they are "
-              "lost for good, use `tine cluster remove --force`",
-              site_            ? "has been replaced"
-              : is_first_era() ? "may have started over"
-                               : "has started over",
-              NameNodes(awaited), site_ ? " on this same etcd" : "");
+  return awaited;
+}
+
+Error CensusTable::ExplainRefusal(std::span<const NodeId> awaited, bool are_all_up) const {
+  const std::string advice =
+      are_all_up ? "they are up and have yet to report, so try again; if this lasts, see their logs"
+                 : fmt::format("start them{}, or if they are lost for good, use `tine cluster remove --force`",
+                               site_ ? " on this same etcd" : "");
+  const char* history = is_first_era() ? "may have started over" : "has started over";
+  return {ErrorKind::kUnavailable, fmt::format("etcd {}, and no job is taken while {} could go on with the old one; {}",
+                                               site_ ? "has been replaced" : history, NameNodes(awaited), advice)};
 }
 
 bool AddHolders(RunEntry& entry, const RunEntry& other) {

@@ -73,13 +73,20 @@ class CensusTable {
 
   // Applies `change` to the present era's, and returns that. A first era has one too: etcd may have been emptied.
   Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);
+  // Has the census of `era` hear `self`, unless that would complete it and `may_be_last` is false. One that loses the
+  // race for the key leaves a *note* and pauses, and whoever wins next hears all the notes too. So a thousand nodes
+  // take a few writes of the census between them. A note never completes it.
+  Result<Census> Hear(const ClusterConfig& cluster, etcd::Era era, NodeId self, bool disk_is_blank, bool may_be_last,
+                      const std::stop_token& stop);
   // kUnavailable, which says for whom, until every node has been heard.
   Result<Census> ReadComplete();
   // An empty one, if the present era's has yet to begin.
   Result<Census> ReadPresent();
   // Whether a run may be accepted. Not while those who are unheard could go on with the history that this era has
-  // replaced, since there they would deny it. The error says for whom it waits.
-  Result<> CheckAdmits(const ClusterConfig& cluster, const Census& census) const;
+  // replaced, since there they would deny it. These are the ones that it waits for.
+  std::vector<NodeId> AwaitedToAdmit(const ClusterConfig& cluster, const Census& census) const;
+  // What to tell a user meanwhile.
+  Error ExplainRefusal(std::span<const NodeId> awaited, bool are_all_up) const;
   // An etcd that the cluster has left cannot know that, so the nodes must. `is_shared`: every node is known to use this
   // one. From one thread.
   Result<> SaveHome(bool is_shared);
@@ -93,6 +100,10 @@ class CensusTable {
   };
   static Result<Stored> Read(etcd::KeyValueStore& store);
   Result<Stored> Read() { return Read(store_); }
+  // One try of Update, which also does `more` if it writes. Nothing if another node has written first.
+  Result<std::optional<Census>> Replace(const Stored& stored, const ClusterConfig& cluster,
+                                        const std::function<void(Census&)>& change,
+                                        std::vector<etcd::Operation> more = {});
   Hash Home() const;
   // Whether this node has used another etcd since all were known to use this one.
   bool HasBeenElsewhere() const;

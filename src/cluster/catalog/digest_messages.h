@@ -10,7 +10,8 @@
 
 namespace tine {
 
-// A run is left out if it has none just now, is too large for one, or may not be read.
+// A run is left out if it is too large for one, has just ended, or may not be read. Its bytes are empty if it is
+// *late*: the node that should make or keep its digest has not answered, so a visit to the run would probably fail too.
 using Digests = std::map<RunId, Bytes>;
 
 // From a client, to any node.

@@ -150,9 +150,17 @@ void Gateway::NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t te
 void Gateway::SetMembers(std::vector<MemberAddress> members, std::size_t first) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::is_permutation(members, members_)) return;
-  members_ = Shuffled(std::move(members), first);
-  pools_.clear();
-  std::exchange(abandon_first_, {}).request_stop();
+  const MemberAddress was_first = members_.front();
+  std::erase_if(members_, [&](const MemberAddress& old) { return std::ranges::count(members, old) == 0; });
+  std::erase_if(pools_,
+                [&](const auto& pool) { return std::ranges::count(members_, pool.first, &MemberAddress::node) == 0; });
+  const MemberAddress own = members[first % members.size()];
+  for (MemberAddress& member : Shuffled(std::move(members), first)) {
+    if (std::ranges::count(members_, member) > 0) continue;
+    const auto place = member == own ? members_.begin() : members_.end();
+    members_.insert(place, std::move(member));
+  }
+  if (members_.front() != was_first) std::exchange(abandon_first_, {}).request_stop();
 }
 
 milliseconds Gateway::Jitter() const {

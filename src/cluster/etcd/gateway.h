@@ -54,7 +54,8 @@ class Gateway {
   // spread over the others.
   Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, GatewayOptions options = {});
 
-  // As in the constructor. Calls that are under way go on.
+  // Those that stay keep their order and their connections, or a thousand nodes would shake hands at once, and try the
+  // dead again. A newcomer goes last, unless it is members[first]. Calls that are under way go on.
   void SetMembers(std::vector<MemberAddress> members, std::size_t first);
 
   // Tries members in turn for a few seconds, and so rides out an election. An error from etcd is an error here. If

@@ -1,6 +1,7 @@
 #include "cluster/health/brake.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tine::health {
 namespace {
@@ -26,23 +27,43 @@ etcd::LiveNodes Brake::OnRoster(const etcd::LiveNodes& roster, const Strain& str
   if (HaveManyLapsed(now) || strain.is_high()) {
     for (const auto& [node, incarnation] : gone) held_[node] = {incarnation, kLeasesHeld * lease_};
   }
+  LetWholeRacksGo(strain, now);
   etcd::LiveNodes live = roster;
   for (const auto& [node, held] : held_) live[node] = held.incarnation;
   return live;
 }
 
+bool Brake::AreMany(std::size_t lapses) const { return lapses > std::max(kMostFaulty, most_nodes_ / kNodesPerFaulty); }
+
+bool Brake::HasLatelyLapsed(NodeId node, Time now) const {
+  return lapsed_at_.at(node) >= now - kLeasesHeld * lease_ || held_.contains(node);
+}
+
 bool Brake::HaveManyLapsed(Time now) const {
-  const auto is_recent = [&](const auto& one) {
-    return one.second >= now - kLeasesHeld * lease_ || held_.contains(one.first);
+  return AreMany(std::ranges::count_if(lapsed_at_, [&](const auto& one) { return HasLatelyLapsed(one.first, now); }));
+}
+
+bool Brake::LetWholeRacksGo(const Strain& strain, Time now) {
+  if (held_.empty() || strain.is_high() || 2 * roster_.size() <= most_nodes_) return false;
+  const auto rack_of = [&](NodeId node) {
+    return std::to_underlying(node) < racks_.size() ? std::optional(racks_[std::to_underlying(node)]) : std::nullopt;
   };
-  return std::cmp_greater(std::ranges::count_if(lapsed_at_, is_recent),
-                          std::max(kMostFaulty, most_nodes_ / kNodesPerFaulty));
+  std::set<std::optional<std::uint32_t>> gone;
+  for (const auto& [node, held] : held_) gone.insert(rack_of(node));
+  gone.erase(std::nullopt);
+  for (const auto& [node, incarnation] : roster_) gone.erase(rack_of(node));
+  const auto is_gone = [&](const auto& one) { return gone.contains(rack_of(one.first)); };
+  const auto is_elsewhere = [&](const auto& one) { return !is_gone(one) && HasLatelyLapsed(one.first, now); };
+  if (gone.size() > kMostFaulty || AreMany(std::ranges::count_if(lapsed_at_, is_elsewhere))) return false;
+  std::erase_if(lapsed_at_, is_gone);
+  return std::erase_if(held_, is_gone) > 0;
 }
 
 bool Brake::Tick(const Strain& strain, Time now) {
   const auto passed = std::chrono::floor<Duration>((now - std::exchange(last_tick_, now)) / strain.factor());
   for (auto& [node, held] : held_) held.left -= passed;
-  return std::erase_if(held_, [](const auto& one) { return one.second.left <= Duration(); }) > 0;
+  const bool has_run_out = std::erase_if(held_, [](const auto& one) { return one.second.left <= Duration(); }) > 0;
+  return LetWholeRacksGo(strain, now) || has_run_out;
 }
 
 bool Brake::OnRefused(NodeId node) {

@@ -10,12 +10,14 @@ namespace tine::health {
 // When many leases run out together, or any does while this node is strained, the likeliest cause is overload. To
 // replace those nodes' leads and copy their runs would add to it. So this node's view *holds* them as live for two more
 // leases of unstrained time, unless their ports refuse a connection. Takeovers, repair and the choice of stewards all
-// go by that view, and need no brake of their own. A view may always lag, so no answer depends on this. No I/O or
-// clocks.
+// go by that view, and need no brake of their own. But overload does not take a whole rack and spare the others, so
+// such a rack is let go at once. A view may always lag, so no answer depends on this. No I/O or clocks.
 class Brake {
  public:
   Brake(NodeId self, Duration lease) : self_(self), lease_(lease) {}
 
+  // By node id. Nodes with equal numbers fail together.
+  void SetRacks(std::vector<std::uint32_t> racks) { racks_ = std::move(racks); }
   // Gives the roster with the nodes that are held. The same roster may come again.
   etcd::LiveNodes OnRoster(const etcd::LiveNodes& roster, const Strain& strain, Time now);
   // Both return whether a node was let go.
@@ -36,8 +38,14 @@ class Brake {
     bool was_dialled = false;
   };
 
+  bool AreMany(std::size_t lapses) const;
+  bool HasLatelyLapsed(NodeId node, Time now) const;
+  // Returns whether there were any.
+  bool LetWholeRacksGo(const Strain& strain, Time now);
+
   const NodeId self_;
   const Duration lease_;
+  std::vector<std::uint32_t> racks_;
   etcd::LiveNodes roster_;
   std::size_t most_nodes_ = 0;  // That the roster has had.
   std::map<NodeId, Time> lapsed_at_;

@@ -76,9 +76,10 @@ void Monitor::Stop() {
   rpc_.Cancel();
 }
 
-etcd::LiveNodes Monitor::WithHeldNodes(const etcd::LiveNodes& roster) {
+etcd::LiveNodes Monitor::WithHeldNodes(const etcd::LiveNodes& roster, std::vector<std::uint32_t> racks) {
   const MutexLock lock(mutex_);
   WakeIfDozing();
+  brake_.SetRacks(std::move(racks));
   const bool held_any = brake_.holds_any();
   etcd::LiveNodes live = brake_.OnRoster(roster, judge_.strain(), After(0s));
   if (!held_any && brake_.holds_any()) {

@@ -33,7 +33,7 @@ class Monitor {
   void Stop();
 
   // See Brake::OnRoster. When a node is let go, the membership repeats its roster.
-  etcd::LiveNodes WithHeldNodes(const etcd::LiveNodes& roster);
+  etcd::LiveNodes WithHeldNodes(const etcd::LiveNodes& roster, std::vector<std::uint32_t> racks);
   // For each change of the membership or of the reports. See Weigh.
   Verdicts Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare,
                   const std::set<NodeId>& leaving);

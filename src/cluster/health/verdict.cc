@@ -9,6 +9,7 @@ namespace tine::health {
 namespace {
 
 constexpr std::size_t kDiskWitnesses = 2;
+constexpr std::ptrdiff_t kMostFaultyObservers = 2;
 constexpr std::size_t kLargestCoverSought = 8;  // The search takes twice as long for each.
 
 using Graph = std::map<NodeId, std::set<NodeId>>;
@@ -70,6 +71,16 @@ Verdicts BlameLinks(Graph accusers, Standing standing, const std::set<NodeId>& f
   return blamed;
 }
 
+// When a rack falls silent, each node that needs it accuses several of its nodes, and those accuse nobody. So the
+// fewest to blame are the observers. But it is not likely that many are at fault and nobody has noticed.
+Verdicts BlameLikeliest(const Graph& accusers, Standing standing) {
+  Verdicts blamed = BlameLinks(accusers, standing);
+  const auto is_unaccused = [&](const auto& verdict) { return !accusers.contains(verdict.first); };
+  if (std::ranges::count_if(blamed, is_unaccused) <= kMostFaultyObservers) return blamed;
+  const auto accused = std::views::keys(accusers);
+  return BlameLinks(accusers, standing, {accused.begin(), accused.end()});
+}
+
 // Adds to `cover` at most `budget` nodes, so that it has an end of every link. False, and as it was, if none will do.
 bool CompleteCover(const Graph& accusers, std::set<NodeId>& cover, std::size_t budget) {
   for (const auto& [accused, peers] : accusers) {
@@ -107,7 +118,7 @@ Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t 
     const std::size_t most = standing == Standing::kFailed ? spare : live.size() / 2;
     accept(BlameDisks(Accusers(live, reports, verdicts, Resource::kDisk, standing), standing), most);
     const Graph links = Accusers(live, reports, verdicts, Resource::kLink, standing);
-    if (accept(BlameLinks(links, standing), most)) continue;
+    if (accept(BlameLikeliest(links, standing), most)) continue;
     // The greedy choice is not always the smallest, and does not know that a node which is leaving costs nothing.
     std::set<NodeId> cover = leaving;
     const std::size_t budget = std::min({most, spare - std::min(spare, cost(verdicts)), kLargestCoverSought});

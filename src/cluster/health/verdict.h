@@ -24,7 +24,8 @@ using Verdicts = std::map<NodeId, Verdict>;
 // - A complaint about a link says that one of its two ends is at fault, but not which. So nodes are left out, those
 // with
 //   the most bad links first, until the rest all reach each other. That blames an observer who hears nobody, and it
-//   settles a partial cut, where nobody is at fault.
+//   settles a partial cut, where nobody is at fault. If it would blame more than two whom nobody accuses, the accused
+//   are left out instead.
 // - When too many are accused at once, the trouble is load, and none of them is blamed.
 //
 // `spare` is how many of the live nodes the cluster could do without. Only failed disks go beyond it, and nodes that

@@ -32,7 +32,7 @@ void CensusTaker::Run(const std::stop_token& stop) {
   for (std::chrono::milliseconds pause = kLeastInterval; wakeup_.Sleep(scale(pause), stop);) {
     const ClusterConfig cluster = configs_.config();
     pause = std::max<std::chrono::milliseconds>(kLeastInterval, cluster.nodes.size() * kIntervalPerNode);
-    const Result<Census> census = Report(cluster);
+    const Result<Census> census = Report(cluster, stop);
     if (!census) {
       configs_.AskAround(stop);
       if (!is_introduced()) pause /= 8;  // It is not ready until then.
@@ -52,7 +52,7 @@ void CensusTaker::Run(const std::stop_token& stop) {
   }
 }
 
-Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
+Result<Census> CensusTaker::Report(const ClusterConfig& cluster, const std::stop_token& stop) {
   const NodeId self = catalog_.peers.self();
   // Taken first, so that a proof which came of opening an era is not held for one of the era before.
   const Result<etcd::ProvedStore::Stretch> proved = proved_.Check();
@@ -81,9 +81,7 @@ Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
     const bool has_kept_all = TRY(catalog_.vault.HasKeptAll());
     // The last founder has the census name its home. Only a proof shows that the others have not left since they came.
     const bool may_be_last = proved || !is_founder || !catalog_.census.is_sites();
-    census = TRY(catalog_.census.Update(cluster, [&](Census& latest) {
-      if (latest.era == era && (may_be_last || latest.unheard.size() > 1)) latest.Hear(self, !has_kept_all);
-    }));
+    census = TRY(catalog_.census.Hear(cluster, era, self, !has_kept_all, may_be_last, stop));
     if (std::ranges::count(census.unheard, self) > 0) TRY(proved);
     is_enrolled_ = census.era == era && Enrol(era, /*was_counted=*/true);
   } else if (!is_enrolled_) {
@@ -139,13 +137,18 @@ Result<> CensusTaker::PutBackTombstones() {
 
 Result<> CensusTaker::AwaitAdmission(etcd::Era era) {
   if (admits_in_ == era) return {};
-  for (const Deadline give_up = After(kLeastInterval);; Sleep(kAdmissionPollInterval, {})) {
+  for (const Deadline began = After(0s);; Sleep(kAdmissionPollInterval, {})) {
     const ClusterConfig cluster = configs_.config();
     const Census census = TRY(catalog_.census.Update(cluster, [](Census& /*census*/) {}));
     if (census.era != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
-    const Result<> admits = catalog_.census.CheckAdmits(cluster, census);
+    const std::vector<NodeId> awaited = catalog_.census.AwaitedToAdmit(cluster, census);
     if (census.unheard.empty()) admits_in_ = era;
-    if (admits || Passed(give_up)) return admits;
+    if (awaited.empty()) return {};
+    const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+    const bool are_all_up = std::ranges::all_of(awaited, [&](NodeId node) { return view->live.contains(node); });
+    if (Passed(began + (are_all_up ? std::chrono::milliseconds(cluster.lease) : kLeastInterval))) {
+      return std::unexpected(catalog_.census.ExplainRefusal(awaited, are_all_up));
+    }
   }
 }
 

@@ -24,7 +24,7 @@ class CensusTaker {
   bool has_reported() const { return reported_in_ == eras_.era() && reported_in_ != etcd::Era::kUnknown; }
   // False while a node that started with a blank disk has yet to report. If it stopped now, a new cluster would wait.
   bool is_introduced() const { return !started_blank_ || reported_in_ != etcd::Era::kUnknown; }
-  // See CensusTable::CheckAdmits. Nodes that are up get a moment to be heard.
+  // See CensusTable::AwaitedToAdmit. Nodes get a moment to be heard, and longer if they are up.
   Result<> AwaitAdmission(etcd::Era era);
   // Eras are numbered by clocks, so one that etcd has forgotten can have a higher number than the present one. Its
   // versions would then outrank all others for ever. Fails if `held` may be such, and sees to it that an era follows.
@@ -34,7 +34,7 @@ class CensusTaker {
 
  private:
   void Run(const std::stop_token& stop);
-  Result<Census> Report(const ClusterConfig& cluster);
+  Result<Census> Report(const ClusterConfig& cluster, const std::stop_token& stop);
   Result<> Enrol(etcd::Era era, bool was_counted);
   Result<> PutBackAll(etcd::Era era);
   Result<> PutBackTombstones();

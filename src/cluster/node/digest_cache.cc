@@ -16,6 +16,10 @@ constexpr int kStaleness = 5;
 constexpr auto kPatience = 3s;
 constexpr auto kKeptAfterUse = 30min;
 
+void AddAsLate(std::span<const RunId> runs, Digests& digests) {
+  for (const RunId run : runs) digests.try_emplace(run);
+}
+
 }  // namespace
 
 Digests ReadDigestsFor(const Catalog& catalog, const User& reader, std::span<const RunId> runs) {
@@ -23,6 +27,7 @@ Digests ReadDigestsFor(const Catalog& catalog, const User& reader, std::span<con
   std::array<std::vector<RunId>, RunTable::kShards> by_shard;
   for (const RunId run : runs) by_shard.at(RunTable::ShardOf(run)).push_back(run);
   std::map<NodeId, CollectDigests> requests;
+  Digests all;
   for (unsigned shard = 0; shard < RunTable::kShards; ++shard) {
     const std::vector<NodeId> nodes = view->LiveFirst(InLineFor(shard, *view));
     if (nodes.empty() || by_shard.at(shard).empty()) continue;
@@ -30,20 +35,19 @@ Digests ReadDigestsFor(const Catalog& catalog, const User& reader, std::span<con
     request.reader = reader;
     std::ranges::copy(by_shard.at(shard), std::back_inserter(request.runs));
   }
-  Digests all;
-  for (auto& [node, some] : Errand(catalog.peers).AskEach(std::move(requests))) {
-    if (some) all.merge(*some);
+  for (auto& [node, some] : Errand(catalog.peers).AskEach(requests)) {
+    some ? all.merge(*some) : AddAsLate(requests.at(node).runs, all);
   }
   return all;
 }
 
-std::map<RunId, RecentRuns::Run> DigestCache::FindReadable(const CollectDigests& request) {
+std::map<RunId, RecentRuns::Run> DigestCache::FindReadable(const CollectDigests& request, Digests& late) {
   std::map<unsigned, std::vector<RunId>> by_shard;
   for (const RunId run : request.runs) by_shard[RunTable::ShardOf(run)].push_back(run);
   std::map<RunId, RecentRuns::Run> found;
   for (const auto& [shard, runs] : by_shard) {
-    if (auto some = catalog_.indexer.Of(shard)->FindRecent(runs, After(-ShardIndex::kLagOfFollowUp)))
-      found.merge(*some);
+    auto some = catalog_.indexer.Of(shard)->FindRecent(runs, After(-ShardIndex::kLagOfFollowUp));
+    some ? found.merge(*some) : AddAsLate(runs, late);
   }
   std::erase_if(found, [&](const auto& one) {
     const Result<RunSummary> run = Decode<RunSummary>(one.second.summary, "summary");
@@ -53,7 +57,8 @@ std::map<RunId, RecentRuns::Run> DigestCache::FindReadable(const CollectDigests&
 }
 
 Digests DigestCache::Collect(const CollectDigests& request) {
-  const std::map<RunId, RecentRuns::Run> listed = FindReadable(request);
+  Digests digests;
+  const std::map<RunId, RecentRuns::Run> listed = FindReadable(request, digests);
   const Deadline now = After(0s);
   std::vector<RunId> to_ask;
   std::vector<RunId> awaited;
@@ -71,8 +76,9 @@ Digests DigestCache::Collect(const CollectDigests& request) {
       if (kept.version != version) kept = {.version = version};
       kept.wanted_at = now;
       if (!run.is_settled && now > kept.asked_at + kStaleness * freshness) kept.digest.clear();
-      if (kept.digest.empty()) awaited.push_back(id);
-      const bool is_fresh = !kept.digest.empty() && (run.is_settled || now < kept.asked_at + freshness);
+      if (kept.digest.empty() && !kept.is_away) awaited.push_back(id);
+      const bool is_recent = now < kept.asked_at + freshness;
+      const bool is_fresh = kept.digest.empty() ? kept.is_away && is_recent : run.is_settled || is_recent;
       if (!is_fresh && !std::exchange(kept.is_due, true)) to_ask.push_back(id);
     }
   }
@@ -83,11 +89,11 @@ Digests DigestCache::Collect(const CollectDigests& request) {
     while (!awaited.empty() && !state_->kept[awaited.back()].is_due) awaited.pop_back();
     return awaited.empty();
   });
-  Digests digests;
   std::uint64_t bytes = 0;
   for (const auto& [id, run] : listed) {
-    const Bytes& digest = state_->kept[id].digest;
-    if (!digest.empty() && (bytes += digest.size()) <= BufferBytes(4 << 20)) digests[id] = digest;
+    const Kept& kept = state_->kept[id];
+    const bool is_told = !kept.digest.empty() || kept.is_due || kept.is_away;
+    if (is_told && (bytes += kept.digest.size()) <= BufferBytes(4 << 20)) digests[id] = kept.digest;
   }
   return digests;
 }
@@ -103,7 +109,9 @@ void DigestCache::Ask(RunId run, const RecentRuns::Run& listed) {
                            const MutexLock lock(state->mutex);
                            const auto kept = state->kept.find(run);
                            if (kept != state->kept.end() && kept->second.version == version) {
-                             kept->second.digest = DecodeReply<Bytes>(replies.front()).value_or(Bytes());
+                             Result<Bytes> digest = DecodeReply<Bytes>(replies.front());
+                             kept->second.is_away = !digest && digest.error().kind == ErrorKind::kUnavailable;
+                             kept->second.digest = digest ? *std::move(digest) : Bytes();
                              kept->second.asked_at = asked_at;
                              kept->second.is_due = false;
                            }

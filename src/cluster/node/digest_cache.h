@@ -6,7 +6,7 @@
 
 namespace tine {
 
-// Asks those who keep each shard's index. It blocks, and never fails: it leaves runs out.
+// Asks those who keep each shard's index. It blocks, and never fails: it calls runs late.
 Digests ReadDigestsFor(const Catalog& catalog, const User& reader, std::span<const RunId> runs);
 
 // The digests of the runs of the shards that this node indexes. It asks for one only when a reader does, so a night
@@ -25,7 +25,8 @@ class DigestCache {
     Bytes digest;  // Empty if there is none.
     Deadline asked_at;
     Deadline wanted_at;
-    bool is_due = false;  // The answer to a request.
+    bool is_due = false;   // The answer to a request.
+    bool is_away = false;  // Its source did not answer the last one, so no reader waits for the next.
   };
   // An answer may come after the cache is gone.
   struct State {
@@ -34,8 +35,8 @@ class DigestCache {
     std::map<RunId, Kept> kept GUARDED_BY(mutex);
   };
 
-  // Those that the reader may read, with what the index says of them.
-  std::map<RunId, RecentRuns::Run> FindReadable(const CollectDigests& request);
+  // Those that the reader may read, with what the index says of them. Those of an index that cannot say go in `late`.
+  std::map<RunId, RecentRuns::Run> FindReadable(const CollectDigests& request, Digests& late);
   void Ask(RunId run, const RecentRuns::Run& listed);
   void Trim() REQUIRES(state_->mutex);
 

@@ -8,7 +8,10 @@ namespace tine {
 void Digester::Serve(const DigestRun& request, Respond<DigestRun> respond) {
   if (!make_) return respond(Fail(ErrorKind::kNotFound, "this node makes no digests"));
   RespondFrom(workers_, std::move(respond), [this, request]() -> Result<Bytes> {
-    TRY(FindOwn(request));
+    // It may have yet to hear that it leads the run.
+    if (const Result<RunEntry> own = FindOwn(request); !own) {
+      return Fail(ErrorKind::kUnavailable, "{}", own.error().message);
+    }
     return make_(request.run, [&](ByteView asked) { return Answer(request, asked); });
   });
 }

@@ -187,7 +187,8 @@ void Roles::OnConfig(std::string_view value) {
 }
 
 void Roles::OnMembership(const etcd::LiveNodes& live) {
-  registered_ = health_.WithHeldNodes(live);
+  const std::shared_ptr<const ClusterView> view = peers_.view();
+  registered_ = health_.WithHeldNodes(live, view->racks.empty() ? view->hosts : view->racks);
   WeighHealth();
   ApplyView();
 }

@@ -136,14 +136,15 @@ bool HasGone(RunService& service, RunId run, std::optional<Result<std::vector<Ru
 // Nothing for those that were not tried.
 std::vector<std::optional<Result<RunDigest>>> ReadDigests(RunService& service, std::span<const RunSummary> runs,
                                                           const Flags& flags, std::atomic<unsigned>& unavailable) {
-  std::map<RunId, RunDigest> digests = FetchDigests(service, runs);
+  std::set<RunId> out_of_reach;
+  std::map<RunId, RunDigest> digests = FetchDigests(service, runs, &out_of_reach);
   std::vector<std::optional<Result<RunDigest>>> read(runs.size());
   std::vector<std::size_t> others;
   for (std::size_t i = 0; i < runs.size(); ++i) {
     if (auto digest = digests.extract(runs[i].id)) {
       read[i] = std::move(digest.mapped());
     } else if (NeedsDigest(runs[i])) {
-      others.push_back(i);
+      if (!out_of_reach.contains(runs[i].id)) others.push_back(i);
     } else {
       read[i] = RunDigest{.tests = {runs[i]}};
     }

@@ -411,7 +411,9 @@ class ClusterService : public RunService {
     Digests all;
     for (std::size_t first = 0; first < runs.size(); first += ReadDigests::kMaxRuns) {
       const auto some = runs.subspan(first, std::min(runs.size() - first, ReadDigests::kMaxRuns));
-      all.merge(link_.Try(ReadDigests{{some.begin(), some.end()}}).value_or(Digests()));
+      Result<Digests> read = link_.Try(ReadDigests{{some.begin(), some.end()}});
+      if (read) all.merge(*read);
+      for (const RunId late : read ? std::span<const RunId>() : some) all.try_emplace(late);
     }
     return all;
   }

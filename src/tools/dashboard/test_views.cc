@@ -157,10 +157,11 @@ Result<Json> ReadRunningJson(RunService& service, RunId id) {
   return RunningJson(run);
 }
 
-// It takes those that have digests out of `runs`.
+// It takes those that have digests, or are out of reach, out of `runs`.
 std::vector<RunTests> TakeDigested(RunService& service, std::vector<RunSummary>& runs) {
-  std::map<RunId, RunDigest> digests = FetchDigests(service, runs);
-  std::erase_if(runs, [&](const RunSummary& run) { return digests.contains(run.id); });
+  std::set<RunId> out_of_reach;
+  std::map<RunId, RunDigest> digests = FetchDigests(service, runs, &out_of_reach);
+  std::erase_if(runs, [&](const RunSummary& run) { return digests.contains(run.id) || out_of_reach.contains(run.id); });
   std::vector<RunTests> read;
   for (auto& [id, digest] : digests) read.push_back(std::move(digest.tests));
   return read;
@@ -219,11 +220,13 @@ Json NightOfTests::ViewRunning(RunService& service, std::span<const RunSummary> 
   std::ignore = MarkNewFailures(service, digested);
   for (const RunTests& run : digested) running_[run.run.id] = std::pair(After(0s), RunningJson(run));
   for (const auto& [id, known] : running_) by_age.emplace(known.first, id);
+  std::set<RunId> to_visit;
+  for (const RunSummary& run : due) to_visit.insert(run.id);
   Json view = Json::object();
   const Deadline enough = After(500ms);
   for (std::size_t bytes = 0; const auto& [asked, id] : by_age) {
     Json& known = running_[id].second;
-    if (!Passed(enough) && Passed(asked + 1s)) {
+    if (!Passed(enough) && to_visit.contains(id)) {
       running_[id] = std::pair(After(0s), ReadRunningJson(service, id).value_or(Json()));
     } else if (Passed(asked + kOldestCounts)) {
       known = Json();

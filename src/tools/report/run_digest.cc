@@ -64,24 +64,36 @@ Result<RunDigest> DigestOf(RunService& service, const LiveRun& live, const std::
 
 }  // namespace
 
-std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunId> runs) {
+std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunId> runs,
+                                        std::set<RunId>* out_of_reach) {
+  constexpr std::size_t kMostLateVisited = 8;
+  constexpr int kMostTries = 4;
   std::map<RunId, RunDigest> digests;
-  for (const auto& [run, bytes] : service.ReadDigestsOf(runs)) {
-    Result<Encoded> one = Decode<Encoded>(bytes, "digest");
-    if (!one) continue;
-    TestCases tests(std::make_move_iterator(one->tests.begin()), std::make_move_iterator(one->tests.end()));
-    digests[run] = {.tests = {.run = std::move(one->run), .tests = std::move(tests), .time_left = one->time_left},
-                    .may_have_gone_back = one->may_have_gone_back};
+  std::vector<RunId> late(runs.begin(), runs.end());
+  for (int tries = 1;; ++tries) {
+    const std::vector<RunId> asked = std::exchange(late, {});
+    for (const auto& [run, bytes] : service.ReadDigestsOf(asked)) {
+      if (bytes.empty()) late.push_back(run);
+      Result<Encoded> one = Decode<Encoded>(bytes, "digest");
+      if (!one) continue;
+      TestCases tests(std::make_move_iterator(one->tests.begin()), std::make_move_iterator(one->tests.end()));
+      digests[run] = {.tests = {.run = std::move(one->run), .tests = std::move(tests), .time_left = one->time_left},
+                      .may_have_gone_back = one->may_have_gone_back};
+    }
+    if (late.size() <= kMostLateVisited) return digests;
+    if (tries == kMostTries || (tries > 1 && late.size() == asked.size())) break;
   }
+  if (out_of_reach != nullptr) out_of_reach->insert(late.begin(), late.end());
   return digests;
 }
 
-std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunSummary> runs) {
+std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunSummary> runs,
+                                        std::set<RunId>* out_of_reach) {
   std::vector<RunId> wanted;
   for (const RunSummary& run : runs) {
     if (NeedsDigest(run)) wanted.push_back(run.id);
   }
-  std::map<RunId, RunDigest> digests = FetchDigests(service, wanted);
+  std::map<RunId, RunDigest> digests = FetchDigests(service, wanted, out_of_reach);
   for (const RunSummary& run : runs) {
     const auto digest = digests.find(run.id);
     if (digest == digests.end() || !IsFinished(run.status)) continue;

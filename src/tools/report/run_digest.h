@@ -2,6 +2,8 @@
 // client need not visit each run. See journal/listing-a-night.md.
 #pragma once
 
+#include <set>
+
 #include "base/mutex.h"
 #include "net/deadline.h"
 #include "tools/report/test_groups.h"
@@ -19,9 +21,13 @@ struct RunDigest {
 inline bool NeedsDigest(const RunSummary& run) {
   return run.status == RunStatus::kRunning || MayHaveUnpassedTests(run);
 }
-// Of those that need one, as far as the service has them.
-std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunSummary> runs);
-std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunId> runs);
+// Of those that need one, as far as the service has them. If the nodes of more than a few do not answer, those runs go
+// in `out_of_reach`. They must not be visited: that takes seconds each, and hundreds of readers would swamp the
+// cluster.
+std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunSummary> runs,
+                                        std::set<RunId>* out_of_reach = nullptr);
+std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunId> runs,
+                                        std::set<RunId>* out_of_reach = nullptr);
 // The same, from the run itself.
 Result<RunDigest> ReadDigest(RunService& service, const RunSummary& run);
 
