@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.command import Tine
-from harness.open_bugs import BrokenPromise, promise
 from harness.processes import wait_until
 from progress.test_transient_nodes import Pool
 from upgrades import next_release
@@ -147,7 +146,6 @@ def test_once_the_upgrade_is_finished_no_node_can_go_back(releases, compile_prog
     assert names(later)[after.result["run"]] == "job (noted at level 100)"
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="B3521: `finish-upgrade` asks only the standing nodes")
 def test_an_upgrade_is_not_finished_while_a_transient_node_runs_the_earlier_release(releases):
     earlier, later = releases
     for node in NODES:
@@ -156,4 +154,5 @@ def test_an_upgrade_is_not_finished_while_a_transient_node_runs_the_earlier_rele
     pool.start()
     pool.await_count(1)
     finished = later("cluster", "finish-upgrade")
-    promise(finished.code != 0, finished)
+    assert finished.code == 2 and "the transient node" in finished.stderr, finished
+    later.check("cluster", "finish-upgrade", "--force")

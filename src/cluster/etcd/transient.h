@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
+#include "base/level.h"
 #include "base/transient.h"
 #include "net/host_port.h"
 #include "net/user.h"
@@ -12,10 +14,11 @@ namespace tine::etcd {
 struct Transient {
   HostPort address;
   std::uint32_t slots = 0;
-  std::int64_t nonce = 0;  // Tells one life from another that has the same id.
-  User pool;               // Without its groups.
+  std::int64_t nonce = 0;             // Tells one life from another that has the same id.
+  User pool;                          // Without its groups.
+  std::optional<Level> newest_level;  // Of its release. Those before level 11 do not say.
   TINE_FIELDS(address, slots, nonce, pool)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(newest_level)
   bool operator==(const Transient&) const = default;
 };
 using Transients = std::map<NodeId, Transient>;

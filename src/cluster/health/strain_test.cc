@@ -72,6 +72,27 @@ TEST_F(StrainTest, TheBrakeLetsATenthGoAtOnceAndHoldsMoreForTwoLeases) {
   EXPECT_EQ(SetRoster(80), 80);
 }
 
+TEST_F(StrainTest, ARackIsLetGoOnceItHasLapsedWholeUnlessThisNodeIsStrainedOrOthersLapseToo) {
+  std::vector<std::uint32_t> racks(100);
+  for (std::uint32_t id = 0; id < racks.size(); ++id) racks[id] = id / 20;
+  brake_.SetRacks(racks);
+  SetRoster(100);
+  EXPECT_EQ(SetRoster(81), 100);
+  EXPECT_EQ(SetRoster(80), 80);
+  EXPECT_FALSE(brake_.HaveManyLapsed(now_));
+
+  SetRoster(100);
+  Run(5s, 400ms);
+  EXPECT_EQ(SetRoster(80), 100);
+  Run(7s);
+  EXPECT_EQ(SetRoster(80), 80);
+
+  SetRoster(100);
+  EXPECT_EQ(SetRoster(65), 100);
+  SetRoster(100);
+  EXPECT_EQ(SetRoster(40), 100);
+}
+
 TEST_F(StrainTest, AStrainedNodeHoldsEvenOneAndItsTimeRunsSlowly) {
   SetRoster(9);
   Run(5s, 400ms);

@@ -33,6 +33,19 @@ TEST(Weigh, BlamesNobodyWhenEverybodyIsAccused) {
   }
 }
 
+TEST(Weigh, BlamesTwoObserversThatHearNobodyButNotThree) {
+  const auto weigh = [](std::uint32_t observers) {
+    Reports reports;
+    for (std::uint32_t accused = 0; accused < 2 * observers; ++accused) {
+      reports[NodeId{accused / 2}].complaints.push_back(
+          {NodeId{10 + accused}, kLife, Resource::kLink, Standing::kSlow});
+    }
+    return Weigh(Nodes(20), reports, 17);
+  };
+  EXPECT_THAT(weigh(2), ElementsAre(Key(NodeId{0}), Key(NodeId{1})));
+  EXPECT_THAT(weigh(3), testing::AllOf(testing::SizeIs(6), testing::Each(Key(testing::Ge(NodeId{10})))));
+}
+
 TEST(Weigh, BelievesANodeWhoseDiskHasFailedEvenIfItCannotBeSpared) {
   EXPECT_THAT(Weigh(Nodes(3), {{NodeId{1}, {.disk_failure = "gone"}}}, 0),
               ElementsAre(std::pair(NodeId{1}, Verdict{Standing::kFailed, "gone"})));

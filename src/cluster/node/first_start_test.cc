@@ -25,8 +25,7 @@ void CheckCostOfFirstStart(std::uint32_t nodes) {
 
 TEST(FirstStart, CostsEtcdLittleForEachOfAFewNodes) { CheckCostOfFirstStart(16); }
 
-// H2500
-TEST(FirstStart, DISABLED_CostsEtcdLittleForEachOfManyNodes) { CheckCostOfFirstStart(192); }
+TEST(FirstStart, CostsEtcdLittleForEachOfManyNodes) { CheckCostOfFirstStart(192); }
 
 }  // namespace
 }  // namespace tine::simulation

@@ -104,6 +104,30 @@ TEST(Overload, ManyThatAreKilledAreDoneWithoutAsSoonAsTheirLeasesRunOut) {
   });
 }
 
+// H2501. Its nodes are neighbours, as those of a host are, so none of them has a witness elsewhere.
+TEST(Overload, ARackThatFallsSilentIsDoneWithoutAfterOneLeaseAndNobodyElseIsBlamed) {
+  constexpr std::uint32_t kNodes = 40;
+  constexpr std::uint32_t kPerRack = 8;
+  CheckScenario(4, kNodes, [](SimulatedCluster& cluster, Scenario& scenario) {
+    for (std::uint32_t id = 0; id < kNodes; ++id) cluster.config().racks[NodeId{id}] = std::to_string(id / kPerRack);
+    const Night night(cluster, scenario, 20);
+    const std::string rack = std::to_string(1 + cluster.Below(kNodes / kPerRack - 1));
+    std::set<NodeId> lost;
+    for (const auto& [node, name] : cluster.config().racks) {
+      if (name == rack) lost.insert(node), cluster.Isolate(node, kForever);
+    }
+    Roles& roles = *cluster.roles(NodeId{0});
+    for (const Time end = cluster.now() + cluster.config().lease + 2s; cluster.now() < end; cluster.RunFor(100ms)) {
+      for (const auto& [node, verdict] : roles.health().verdicts()) {
+        if (verdict.standing == health::Standing::kFailed && !lost.contains(node)) cluster.Breach(verdict.reason);
+      }
+    }
+    if (night.IsAnyLedBy(lost)) cluster.Breach("a lost node still leads");
+    if (roles.peers().view()->live.size() + lost.size() != kNodes) cluster.Breach("a lost node still counts as live");
+    scenario.SaveRun();
+  });
+}
+
 TEST(Overload, ManyThatFallSilentAreDoneWithoutInTheEnd) {
   CheckScenario(4, 16, [](SimulatedCluster& cluster, Scenario& scenario) {
     const Night night(cluster, scenario, 4);

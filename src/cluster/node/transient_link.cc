@@ -12,7 +12,9 @@ constexpr unsigned kRefusalsToBelieve = 3;
 TransientLink::TransientLink(ClusterConfig cluster, etcd::Transient self, Call call)
     : call_(std::move(call)),
       report_{.self = std::move(self), .generation = cluster.generation},
-      news_{.cluster = std::move(cluster)} {}
+      news_{.cluster = std::move(cluster)} {
+  report_.self.newest_level = OwnLevels().newest;
+}
 
 Result<bool> TransientLink::Report(ReportTransient::Purpose purpose) {
   const MutexLock lock(mutex_);

@@ -294,7 +294,8 @@ void AddClusterChangeCommands(CommandLine& command_line) {
   // it has the earlier release, is then shut out until it is upgraded. Give it when those nodes are known to be down.
   // See journal/formats-that-evolve.md.
   add("finish-upgrade", "Use all that this release can do; no node can go back afterwards", &Change::FinishUpgrade)
-      .add_flag("--force", flags->force, "Even if some nodes do not answer");
+      .add_flag("--force", flags->force,
+                "Even if some nodes do not answer, or transient ones are of the earlier release");
 }
 
 }  // namespace tine

@@ -290,10 +290,8 @@ Result<> Status(const Flags& flags) {
   return Fail(ErrorKind::kUnavailable, "no node is up");
 }
 
-Result<> AddUsers(const Flags& flags) {
+Result<> IssueToUsers(const Flags& flags) {
   const ClusterFolder folder(flags.folder);
-  // That brings the folder's revocations up to date. Users may also be added before any node runs.
-  std::ignore = Administrator::Open(folder, [](const std::string& /*line*/) {});
   for (const std::string& user : flags.users) {
     const std::optional<User> earlier = folder.FindUser(user);
     TRY(folder.AddUser(user, flags.groups));
@@ -306,6 +304,12 @@ Result<> AddUsers(const Flags& flags) {
     std::cerr << fmt::format("give {} to {}, for use with --cluster\n", folder.user_folder(user).string(), user);
   }
   return {};
+}
+
+Result<> AddUsers(const Flags& flags) {
+  // That brings the folder's revocations up to date. Users may also be added before any node runs.
+  std::ignore = Administrator::Open(ClusterFolder(flags.folder), [](const std::string& /*line*/) {});
+  return IssueToUsers(flags);
 }
 
 Result<> AddPool(const Flags& flags) {
@@ -351,7 +355,7 @@ Result<> Init(const Flags& flags) {
   if (NeedsFounding(cluster, NodeId{0})) {
     std::cerr << fmt::format("on {}, first run that once with --found\n", nodes[0].host);
   }
-  return AddUsers(flags);
+  return IssueToUsers(flags);
 }
 
 }  // namespace

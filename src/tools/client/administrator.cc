@@ -430,6 +430,15 @@ Result<> Administrator::FinishUpgrade(IfNodeIsSilent silent) {
                     ToString(report.id));
       }
     }
+    if (silent == IfNodeIsSilent::kGoOn) return {};
+    for (const auto& [node, transient] : TRY(ClusterLink(client_).Call(ListTransients()))) {
+      if (transient.newest_level.value_or(kLevelOfCommands) >= next.level) continue;
+      return Fail(
+          ErrorKind::kBadInput,
+          "the transient node {} at {} runs a release that lacks level {}; stop it or restart it with {} first, "
+          "or give --force, which makes it exit",
+          ToString(node), transient.address.ToString(), std::to_underlying(next.level), OwnRelease());
+    }
     return {};
   });
 }
