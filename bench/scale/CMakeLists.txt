@@ -9,3 +9,5 @@ target_link_libraries(seed_runs PRIVATE tine_catalog)
 
 add_executable(checkpoint_cost checkpoint_cost.cc)
 target_link_libraries(checkpoint_cost PRIVATE tine_counted_heap tine_run)
+
+add_executable(delay_line delay_line.cc)
