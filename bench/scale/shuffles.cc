@@ -85,8 +85,8 @@ Word Sorted() {
   return Agreed(sent, SumOfChildren(kReaders, [&](size_t reader) {
                   Words all;
                   for (const Words& records : made) {
-                    auto at = std::ranges::partition_point(Shared(records),
-                                                           [&](const Word& x) { return reader_of(Shared(x)) < reader; });
+                    auto at = std::ranges::partition_point(
+                        Shared(records), [&](const Word& x) { return reader_of(Shared(x)) < reader; });
                     for (; at != records.end() && reader_of(Shared(*at)) == reader; ++at) all.push_back(*at);
                   }
                   std::ranges::sort(all);
@@ -165,9 +165,7 @@ Word Regroup() {
 }
 
 // A table's answer: each entry that is read is the one that belongs there.
-Word Entry(const Word* table, size_t index) {
-  return Agreed(Shared(table[index]), Mix(index + 1));
-}
+Word Entry(const Word* table, size_t index) { return Agreed(Shared(table[index]), Mix(index + 1)); }
 
 // The root fills 2.2 GB. Three waves of 4,096 children chase pointers through it, and the hot entries are anywhere.
 Word Chase() {

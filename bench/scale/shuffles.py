@@ -5,6 +5,7 @@ or the first two on one machine, if that is less. A plain build measures all thr
 """
 
 import argparse
+import contextlib
 import json
 import os
 import subprocess
@@ -12,11 +13,12 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import rig
 from harness import build
 from harness.cluster import ClusterClient
-from harness.tine import Tine
+from harness.command import Tine
 
 TUNED = ("buckets", "sorted", "chase", "lookups")
 UNTUNED = ("slots", "regroup", "walks", "probes")
@@ -39,11 +41,11 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def measure_plain(case: str, scale: float, machines: int, kept: Path | None) -> dict:
+def measure_plain(case: str, scale: float, machines: int, kept: Path | None) -> dict[str, Any]:
     known = json.loads(kept.read_text()) if kept and kept.exists() else {}
     key = f"{case} {scale:g} {machines}"
     if key not in known:
-        tool = build.compile_tool(rig.HERE / "shuffles.cc", "-std=c++20", "-O2", "-DYARDSTICK", "-pthread")
+        tool = build.compile_tool(rig.HERE / "shuffles.cc", "-DYARDSTICK", "-pthread")
         environment = os.environ | {"MACHINES": str(machines)}
         done = subprocess.run([tool, case, str(scale)], env=environment, check=True, capture_output=True, text=True)
         known[key] = json.loads(done.stderr) | {"output": done.stdout}
@@ -52,7 +54,7 @@ def measure_plain(case: str, scale: float, machines: int, kept: Path | None) -> 
     return known[key]
 
 
-def describe_limit(plain: dict, seconds: float, machines: int, slots: int) -> str:
+def describe_limit(plain: dict[str, Any], seconds: float, machines: int, slots: int) -> str:
     wire_s = plain["needed_bytes"] * (machines - 1) / machines / WIRE_BYTES_PER_S
     spread_s = max(plain["work_s"] / (machines * slots), plain["path_s"], wire_s)
     limit_s = min(spread_s, max(plain["work_s"] / slots, plain["path_s"]))
@@ -63,9 +65,9 @@ def describe_limit(plain: dict, seconds: float, machines: int, slots: int) -> st
 def run_case(tine: Tine, case: str, options: argparse.Namespace) -> str:
     machines = len(tine.nodes()) if isinstance(tine, ClusterClient) else 1
     if case in OUTSIDE:
-        program, arguments = build.compile_program(rig.HERE.parent / f"shapes/outside/{case}.cc"), ()
+        program, arguments = build.compile_program(rig.HERE.parent / f"shapes/outside/{case}.cc"), []
     else:
-        program, arguments = build.compile_program(rig.HERE / "shuffles.cc"), (case, options.scale)
+        program, arguments = build.compile_program(rig.HERE / "shuffles.cc"), [case, options.scale]
     began = time.monotonic()
     outcome = tine.run("--timeout", options.timeout, program, "--", *arguments, timeout_s=options.timeout + 60)
     seconds = time.monotonic() - began
@@ -88,7 +90,9 @@ def run_case(tine: Tine, case: str, options: argparse.Namespace) -> str:
 def main() -> None:
     options = parse_arguments()
     cases = [case for name in options.cases for case in FAMILIES.get(name, (name,))]
-    with tempfile.TemporaryDirectory() as folder, Tine(folder) if options.alone else rig.chosen_cluster(options) as tine:
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        tine = stack.enter_context(Tine(folder)) if options.alone else stack.enter_context(rig.chosen_cluster(options))
         for case in cases * options.repeats:
             print(f"{case:16}{run_case(tine, case, options)}", flush=True)
 

@@ -33,7 +33,7 @@ inline constexpr std::size_t kLineBytes = 64;
 inline constexpr std::size_t kLines = std::size_t{1} << 28;  // Addresses that are 16 GiB apart count as one.
 
 inline const std::size_t kMachines = std::getenv("MACHINES") != nullptr ? std::atoi(std::getenv("MACHINES")) : 1;
-inline std::vector<std::atomic<std::uint64_t>> lines_read(kLines / 64);
+inline std::vector<std::atomic<std::uint64_t> > lines_read(kLines / 64);
 inline thread_local bool is_on_first_machine = false;
 inline double childrens_work_s = 0;
 inline double childrens_path_s = 0;
