@@ -56,3 +56,25 @@ it. Signing users with a second authority, which etcd is never told of, needs no
 
 Picking free ports on 127.0.0.1 races with other clusters, and a cluster that is down may find its ports taken when it
 resumes. Each cluster instead takes a random address in 127.0.0.0/8, and ports below the kernel's ephemeral range.
+
+## Between separate machines
+
+**The question:** a fetch took 10 to 35 ms between machines that are 2 ms apart. Is that the transport's doing, and how much must a node have asked for to fill the wire?
+One host cannot say, since the answer rests on the machines' own queues and on their TCP. Eight machines are enough for each to have several senders.
+
+**It is not the transport's doing.** `bench/scale/exchange.cc` runs it alone, and keeps some requests for 256 KiB open at other nodes, drawn at random. These are medians of 8 machines of 8 cores, from one run with BBR.
+Plain TCP gave them 293 to 412 MB/s, and 395 at the median.
+
+| MiB asked for | MB/s | An answer: median; 99%, in ms | A small message's round trip: median; 99% |
+|---|---|---|---|
+| 1 | 203 | 4; 13 | 2.5; 9 |
+| 2 | 277 | 7; 25 | 4.1; 17 |
+| 4 | 320 | 10; 53 | 6.2; 31 |
+| 8 | 309 | 10; 225 | 5.5; 41 |
+| 16 | 342 | 15; 313 | 9.1; 84 |
+| 64 | 303 | 23; 1,350 | 10; 76 |
+
+So 4 MiB nearly fill the wire, for about 3 core-seconds a GB. Whatever is asked beyond that piles up at the one slowest holder: the median answer hardly grows, and the slowest takes a second.
+And on a full wire, each hop in series costs 5 to 10 ms and not 2. What a reader needs is fewer hops, and a bound for each holder.
+
+We had guessed that BBR's pacing held bursts back. With CUBIC, the medians at 4 and 16 MiB were 333 and 304 MB/s, so nothing was changed.

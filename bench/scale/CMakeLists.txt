@@ -11,3 +11,6 @@ add_executable(checkpoint_cost checkpoint_cost.cc)
 target_link_libraries(checkpoint_cost PRIVATE tine_counted_heap tine_run)
 
 add_executable(delay_line delay_line.cc)
+
+add_executable(exchange exchange.cc)
+target_link_libraries(exchange PRIVATE tine_net)

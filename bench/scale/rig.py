@@ -106,7 +106,7 @@ def show(title, report):
     stats = report.result["stats"]
     print(f"{title}: {report.wall_s:.2f} s in all, {stats['tasks']} tasks, {stats['attempts']} attempts")
     for name, phase in report.phases.items():
-        print(f"  {name}: {phase.seconds:.3f} s")
+        print(f"  {name}: {phase.seconds:.3f} s, from {time.time() - time.monotonic() + phase.began:.1f}")
         for direction, sizes in (("sent", phase.sent), ("received", phase.received)):
             if len(sizes) > 1:
                 each = " ".join(f"{size / MB:.0f}" for size in sizes)
