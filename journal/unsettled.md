@@ -18,6 +18,10 @@ An open bug has a test that is expected to fail. These have none, so they are no
 | Lowering `RLIMIT_STACK` from a coroutine can unmap stack that is in use | A tester of the kernel's calls | It is from reading |
 | Colleagues' diagnoses can fill a run's 32 KiB and keep out the owner's. An import passes over a cause if the run already has a diagnosis with none | A tester of diagnoses | They are from reading |
 | A cluster at level 10 imports a run of rules 16. One damaged data folder stops the import of those beside it | A tester of backups | The first was seen once, and the second is from reading |
+| `vvp -n sim \| head` passes with a late `$error`, if the text fits in the pipe or SIGPIPE is ignored | An independent tester of recent fixes | A test. 0.7.0 does it too |
+| A link to the job's own `--out` finds nothing, and the earlier files are then removed | An independent tester of recent fixes | A test. 0.7.0 does it too |
+| After a `vfork` child raises its stack limit, its parent's stack is larger too. With only `SO_RCVBUF` lowered after connecting, TCP holds 1 MB where Linux held 3.9 MB | An independent tester of recent fixes | A test, and a program to which either matters |
+| A stdin from a private file may be shared, and a cluster's own refusal may leave its night green | An independent tester of recent fixes | Neither was tried |
 
 ## A wait, an abort or an error
 
@@ -31,4 +35,7 @@ An open bug has a test that is expected to fail. These have none, so they are no
 | A job that fits alone can be aborted for others' holes in the heap, and a takeover with a large log may pass `--memory` | [H2502](bugs/H2502-a-new-lead-passes-its-memory-with-a-large-log.md), [H963](bugs/H963-a-job-is-blamed-for-the-holes-of-others.md) | A heap with such holes, made at will. The takeover was never tried |
 | A hung member's ports may be given away. After a power cut while a member catches up, all seven are needed | [H472](bugs/H472-drain-takes-a-hung-members-ports.md), [L681](bugs/L681-a-promoted-learner-hides-its-log.md) | Two faults, each at its moment |
 | The administrator's commands may stall after the nodes and etcd go back behind that folder. A job with 4 MiB of stdin was aborted in 2 of 8 trials on a small, full node | [attacks.md](attacks.md) | Nobody has followed either lead |
-| After a node restarted, a run with `--verify` sometimes left a test waiting for a slot for over a minute | The test of [L3764](bugs/L3764-a-verified-run-that-loses-its-lead-keeps-no-running-test.md), which no longer restarts nodes | Its cause |
+| After a node restarted, a run with `--verify` sometimes left a test waiting for a slot for over a minute | The test of [L3764](bugs/L3764-a-verified-run-that-loses-its-lead-keeps-no-running-test.md) | Its cause. A second reader saw it in none of nine rounds, so the test restarts nodes again |
+| In Java, connecting, sending on and disconnecting a `DatagramSocket` throws "Protocol not available" | An independent tester of recent fixes | A test. 0.7.0 does it too |
+| `ghdl -r --help` in a script fails its test, which 0.7.0 passed | An independent tester of recent fixes | A test |
+| `--out` ends with "Not a directory" if an output turns from a file into a folder, and the old file was an input | An independent tester of recent fixes | A test |

@@ -1,6 +1,6 @@
 # B3742: a sleeping watchdog or server that holds an ended pipe fails a sound test
 
-**Status:** fixed
+**Status:** fixed in part; W3941 and B3945 are left
 
 **Found by:** an independent tester of the judge.
 
@@ -13,3 +13,5 @@
 **Test:** `test_a_sleeper_that_has_a_pipe_is_no_checker` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** one lookup in a small set for each read of a pipe; not measured.
+
+**Since:** a tester got past this fix: see [W3941](W3941-the-checker-of-a-silent-bench-is-not-waited-for.md) and [B3945](B3945-a-watchdog-fires-after-break.md).

@@ -1,6 +1,6 @@
 # S3721: who sees a diagnosis does not follow `assign`
 
-**Status:** fixed
+**Status:** fixed in part; S3951 is left
 
 **Found by:** an independent tester of [S3202](S3202-diagnoses-and-exports-show-too-much.md)'s fix.
 
@@ -13,3 +13,5 @@
 **Test:** `tests/isolation/test_diagnoses_after_assign.py`.
 
 **Cost:** Each batch of an `assign` reads every run's entry once. That was not timed.
+
+**Since:** a tester got past this fix: see [S3951](S3951-a-restored-diagnosis-undoes-assign.md).

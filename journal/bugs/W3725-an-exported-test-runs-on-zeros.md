@@ -1,6 +1,6 @@
 # W3725: an exported test runs on zeros, if it fails without printing what it read
 
-**Status:** fixed
+**Status:** fixed in part; W3952 is left
 
 **Found by:** an independent tester of [S3202](S3202-diagnoses-and-exports-show-too-much.md)'s fix, which caused it.
 
@@ -13,3 +13,5 @@
 **Test:** `test_a_test_that_quietly_uses_anothers_file_is_not_exported_without_it` in `tests/linux_commands/test_export_of_one_test.py`.
 
 **Cost:** A run of 0.7.0 keeps that release's kernel, which only denies the read. There a test that hides the denial too, and fails all the same, is still exported.
+
+**Since:** a tester got past this fix: see [W3952](W3952-chmod-unmarks-a-withheld-file.md).

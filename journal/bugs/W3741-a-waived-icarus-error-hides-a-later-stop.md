@@ -1,6 +1,6 @@
 # W3741: a waived or excused `$error` hides Icarus's later `$stop` or status
 
-**Status:** fixed
+**Status:** fixed in part; W3940 is left
 
 **Found by:** an independent tester of the judge.
 
@@ -13,3 +13,5 @@
 **Test:** `test_a_known_error_hides_no_later_end` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** a waiver of an `$error` that is followed by `$stop` must name the `$stop` too, as with Icarus 13.
+
+**Since:** a tester got past this fix: see [W3940](W3940-a-known-error-still-hides-a-later-status.md).

@@ -1,6 +1,6 @@
 # W3743: a simulator that is killed behind a pipe passes
 
-**Status:** fixed
+**Status:** fixed in part; W3943 is left
 
 **Found by:** an independent tester of the judge.
 
@@ -13,3 +13,5 @@
 **Test:** `test_a_simulator_that_was_killed_does_not_pass` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** a script that kills its simulator needs a `pass`, and one that closes its pipe early, as `grep -q` can, fails.
+
+**Since:** a tester got past this fix: see [W3943](W3943-timeout-of-vvp-without-n-passes.md).

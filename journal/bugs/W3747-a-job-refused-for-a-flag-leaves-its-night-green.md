@@ -1,6 +1,6 @@
 # W3747: a job that is refused for a flag leaves its night green, and an empty retry turns it red
 
-**Status:** fixed
+**Status:** fixed in part; W3949 is left
 
 **Found by:** an independent tester of the judge.
 
@@ -13,3 +13,5 @@
 **Test:** `tests/commands/test_refusals_in_a_night.py`.
 
 **Cost:** none.
+
+**Since:** a tester got past this fix: see [W3949](W3949-three-refusals-leave-the-night-green.md).

@@ -1,6 +1,6 @@
 # W3749: Icarus's `$stop` passes if `vvp` writes to a file of `logs`
 
-**Status:** fixed
+**Status:** fixed in part; W3942 is left
 
 **Found by:** an independent tester of the judge.
 
@@ -13,3 +13,5 @@
 **Test:** `test_a_stop_fails_just_if_its_text_is_in_one_of_logs` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** none.
+
+**Since:** a tester got past this fix: see [W3942](W3942-a-stop-passes-if-its-log-has-another-name.md).

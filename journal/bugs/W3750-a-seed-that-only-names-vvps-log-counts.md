@@ -1,6 +1,6 @@
 # W3750: a seed that only names `vvp`'s own log counts
 
-**Status:** fixed
+**Status:** fixed in part; W3944 is left
 
 **Found by:** an independent tester of the judge.
 
@@ -13,3 +13,5 @@
 **Test:** `test_a_seed_in_the_name_of_vvps_own_log_is_no_seed` in `tests/linux_commands/test_ends_of_simulators.py`.
 
 **Cost:** none.
+
+**Since:** a tester got past this fix: see [W3944](W3944-more-seeds-that-only-name-an-output.md).

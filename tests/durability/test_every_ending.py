@@ -306,8 +306,11 @@ def test_reading_a_long_log_leaves_smaller_disks_room_for_a_cancel(cluster_on_di
 def test_a_verified_run_that_loses_its_lead_keeps_its_running_tests(start_cluster, compile_program, tmp_path):
     """L3764. Its pass is on two or three of the nodes, and the next lead may be any."""
     cluster = start_cluster(6, "--slots", 1)
-    run = cluster.submit("--verify", "--tests", write_list(tmp_path, dict.fromkeys("ab", ["5", "0"])), compile_program(WRITER))
-    await_printed(cluster, run, "ab")
-    cluster.kill(cluster.lead_of(run))
-    wait_until(lambda: cluster("cancel", run).code == 0, "it is cancelled")
-    assert count_kept(cluster, run) >= 1
+    for _ in range(3):
+        run = cluster.submit("--verify", "--tests", write_list(tmp_path, dict.fromkeys("ab", ["5", "0"])), compile_program(WRITER))
+        await_printed(cluster, run, "ab")
+        cluster.kill(lead := cluster.lead_of(run))
+        wait_until(lambda run=run: cluster("cancel", run).code == 0, "it is cancelled")
+        assert count_kept(cluster, run) >= 1
+        cluster.restart(lead)
+        wait_until(lambda: all(node["ready"] for node in cluster.nodes()), "every node is ready")
