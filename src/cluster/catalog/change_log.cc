@@ -32,9 +32,10 @@ etcd::Put ChangeLog::RecordOf(unsigned shard, std::span<const RunId> runs) {
   return {Prefix(shard) + HashBytes(value).Hex().substr(0, 32), std::string(AsText(value))};
 }
 
-Result<ChangeLog::News> ChangeLog::ReadAfter(etcd::Revision revision) {
+Result<ChangeLog::News> ChangeLog::ReadAfter(etcd::Revision revision, Purpose purpose) {
   News news;
   etcd::Get get{.key = Prefix(shard_), .prefix = true, .limit = etcd::kMostPageEntries};
+  if (purpose == Purpose::kFollow) get.modified_after = revision;
   for (bool is_last = false; !is_last;) {
     const etcd::Outcome page = TRY(store_.Commit({.then = {get}}));
     if (news.revision == 0) news.revision = page.revision;

@@ -24,7 +24,7 @@ class ChangeLog {
     etcd::Revision revision = 0;
     std::set<RunId> runs;
     bool has_gap = false;         // Then `runs` lacks some: their records are gone or damaged, or the era has changed.
-    std::vector<Record> records;  // All that etcd has, however old.
+    std::vector<Record> records;  // With the next, for Trim.
     std::optional<etcd::Entry> floor;
   };
 
@@ -33,8 +33,10 @@ class ChangeLog {
   // For the transaction that writes these runs, which are all of that shard.
   static etcd::Put RecordOf(unsigned shard, std::span<const RunId> runs);
 
-  // From revision 0, there is always a gap.
-  Result<News> ReadAfter(etcd::Revision revision);
+  // From revision 0, there is always a gap. Only to trim are the older records read too: a busy shard has hundreds, and
+  // is read for every listing.
+  enum class Purpose : bool { kFollow, kTrim };
+  Result<News> ReadAfter(etcd::Revision revision, Purpose purpose);
   // Deletes the records of `news` that are no later than `revision`, if there are enough to be worth a write. A reader
   // that is further behind will find a gap.
   Result<> Trim(News news, etcd::Revision revision);

@@ -31,16 +31,16 @@ Result<> ShardIndex::Audit() {
 
 Result<> ShardIndex::TrimLog(Time now) {
   const MutexLock reading(reading_);
-  ChangeLog::News news = TRY(Follow());
+  ChangeLog::News news = TRY(Follow(ChangeLog::Purpose::kTrim));
   history_.emplace_back(now, news.revision);
   etcd::Revision old = 0;
   for (; history_.front().first <= now - kLogKept; history_.pop_front()) old = history_.front().second;
   return old == 0 ? Result<>() : log_.Trim(std::move(news), old);
 }
 
-Result<ChangeLog::News> ShardIndex::Follow() {
+Result<ChangeLog::News> ShardIndex::Follow(ChangeLog::Purpose purpose) {
   const Time start = std::chrono::steady_clock::now();
-  ChangeLog::News news = TRY(log_.ReadAfter(revision_));
+  ChangeLog::News news = TRY(log_.ReadAfter(revision_, purpose));
   std::set<RunId> runs;
   {
     const MutexLock lock(mutex_);

@@ -48,7 +48,7 @@ class ShardIndex {
 
  private:
   Result<> CatchUpUnlessListing(Time asked);
-  Result<ChangeLog::News> Follow() REQUIRES(reading_);
+  Result<ChangeLog::News> Follow(ChangeLog::Purpose purpose = ChangeLog::Purpose::kFollow) REQUIRES(reading_);
   Result<> ListMore(std::size_t count) REQUIRES(reading_);
 
   RunTable& table_;

@@ -29,6 +29,16 @@ Revision Untagged(Revision revision, Era era) {
   return revision >> kRevisionBits << kRevisionBits == TagOf(era) ? revision - TagOf(era) : INT64_MAX;
 }
 
+// No key is older than a revision of another era.
+void UntagGets(std::vector<Operation>& operations, Era era) {
+  for (Operation& operation : operations) {
+    auto* get = std::get_if<Get>(&operation);
+    if (get == nullptr) continue;
+    const Revision untagged = Untagged(get->modified_after, era);
+    get->modified_after = untagged == INT64_MAX ? 0 : untagged;
+  }
+}
+
 bool Writes(const std::vector<Operation>& operations) {
   return std::ranges::any_of(operations, [](const Operation& one) { return !std::holds_alternative<Get>(one); });
 }
@@ -79,6 +89,8 @@ Result<Outcome> EraStore::Commit(const Transaction& transaction) {
     const bool acts = before.recorded_at != 0;
     Transaction checked = acts ? transaction : Transaction();
     for (Unchanged& condition : checked.conditions) condition.modified = Untagged(condition.modified, era);
+    UntagGets(checked.then, era);
+    UntagGets(checked.otherwise, era);
     if (Writes(checked.then)) checked.then.emplace_back(Put{kLastWriteKey, Seal(before.record)});
     checked.then.insert(checked.then.begin(), {Get{kRecordKey}, Get{kLastWriteKey}});
     if (!checked.conditions.empty()) {

@@ -167,6 +167,13 @@ milliseconds Gateway::Jitter() const {
   return milliseconds(std::random_device()() % (kJitterPerClient.count() * options_.clients));
 }
 
+// A site's etcd says nothing on a quiet stream, so nothing else would show that its member is gone.
+std::chrono::seconds Gateway::LeastStay() const {
+  constexpr std::size_t kClientsPerStep = 100;
+  constexpr std::chrono::seconds kStep{4};
+  return is_sites() ? std::chrono::seconds() : static_cast<int>(options_.clients / kClientsPerStep) * kStep;
+}
+
 std::vector<NodeId> Gateway::members() {
   const std::lock_guard lock(mutex_);
   std::vector<NodeId> nodes;

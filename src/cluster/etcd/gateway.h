@@ -96,6 +96,10 @@ class Gateway {
   // A random time to wait before trying again, so that all clients together make about a thousand connections a second.
   std::chrono::milliseconds Jitter() const;
 
+  // For so long a new stream stays with its member, unless that falls silent. To move costs a listing and a handshake,
+  // which a slow etcd must not get from a thousand clients at every timeout. Zero in a small cluster.
+  [[nodiscard]] std::chrono::seconds LeastStay() const;
+
   // Fails every call, now and from now on, with kCancelled.
   void Cancel() { cancel_.request_stop(); }
   std::stop_token cancel_token() const { return cancel_.get_token(); }

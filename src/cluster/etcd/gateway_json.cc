@@ -30,6 +30,7 @@ Json ToJson(const Get& get) {
   Json range = KeyRange(get.key, get.prefix);
   if (!get.from.empty()) range["key"] = ToBase64(get.key + get.from);
   if (get.limit > 0) range["limit"] = get.limit;
+  if (get.modified_after > 0) range["min_mod_revision"] = get.modified_after + 1;
   return {{"request_range", std::move(range)}};
 }
 Json ToJson(const Delete& erase) { return {{"request_delete_range", KeyRange(erase.key, erase.prefix)}}; }

@@ -40,6 +40,7 @@ struct Get {
   // 0.
   std::string from;
   std::size_t limit = 0;
+  Revision modified_after = 0;  // Older ones are left out, and do not count against `limit`.
 };
 struct Put {
   std::string key;

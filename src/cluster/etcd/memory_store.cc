@@ -99,6 +99,7 @@ std::vector<Entry> MemoryStore::FindLocked(const Get& get) const {
   std::vector<Entry> entries;
   for (auto it = keys_.lower_bound(get.key + get.from); it != keys_.end(); ++it) {
     if (get.prefix ? !it->first.starts_with(get.key) : it->first != get.key) break;
+    if (it->second.entry.modified <= get.modified_after) continue;
     entries.push_back(it->second.entry);
     if (entries.size() == get.limit) break;
   }

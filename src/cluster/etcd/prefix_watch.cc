@@ -50,8 +50,9 @@ Result<> PrefixWatch::Follow(const std::stop_token& stop) {
   TRY(line.connection->Begin("watch", {{"create_request", request}},
                              gateway_.is_sites() ? kSitePatience : gateway_.Stretch(3 * kWatchProgressInterval)));
 
+  const Deadline may_move = After(gateway_.LeastStay());
   for (bool is_first = true;; is_first = false) {
-    const Result<Json> message = line.connection->Next(stopped.token());
+    const Result<Json> message = line.connection->Next(Passed(may_move) ? stopped.token() : stop);
     const std::optional<Refusal> refusal = message ? ToRefusal(*message) : Refusal{message.error()};
     if (!message && !stopped.token().stop_requested()) gateway_.NoteClosed();
     if (refusal && !stopped.token().stop_requested()) gateway_.Abandon(line.member);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "cluster/health/turns.h"
 
 namespace tine::health {
 namespace {
@@ -116,6 +117,9 @@ Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports&
   Reports decoded = DecodeReports(reports);
   Verdicts verdicts = Weigh(live, decoded, spare, leaving);
   const MutexLock lock(mutex_);
+  if (decoded != judge_.reports()) {
+    turn_to_report_ = After(WaitToReport(transport_.self(), ++turns_, live.size(), etcd_round_trip_));
+  }
   judge_.SetCluster(live, std::move(decoded), verdicts, After(0s));
   live_nodes_ = live.size();
   WakeIfDozing();
@@ -249,6 +253,7 @@ void Monitor::Answer(const Bytes& request, const Rpc::Reply& reply) {
 void Monitor::PublishIfChanged(Report report, Time now) {
   const auto published = judge_.reports().find(transport_.self());
   if (now < next_publication_ || report == (published == judge_.reports().end() ? Report() : published->second)) return;
+  if (now < turn_to_report_ && report.disk_failure.empty()) return;
   const std::optional<etcd::Registration> registration = membership_->registration();
   if (!registration) return;
   next_publication_ = Time::max();
@@ -266,9 +271,10 @@ void Monitor::PublishIfChanged(Report report, Time now) {
 void Monitor::CheckEtcdIfDue(Time now) {
   if (now < next_etcd_check_ || live_nodes_ == 0) return;
   next_etcd_check_ = Time::max();
-  etcd_calls_.Post([this] {
+  etcd_calls_.Post([this, now] {
     is_out_of_touch_ = !store_->Read(etcd::HealthReportKey(transport_.self()));
     const MutexLock lock(mutex_);
+    etcd_round_trip_ = std::chrono::ceil<Duration>(After(0s) - now);
     next_etcd_check_ = After(timeout_scale_(RoutineAge(live_nodes_)));
   });
 }

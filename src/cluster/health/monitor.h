@@ -82,6 +82,9 @@ class Monitor {
   std::size_t live_nodes_ GUARDED_BY(mutex_) = 0;
   bool dozing_ GUARDED_BY(mutex_) = false;
   Time next_publication_ GUARDED_BY(mutex_);
+  Time turn_to_report_ GUARDED_BY(mutex_);  // See WaitToReport.
+  std::uint64_t turns_ GUARDED_BY(mutex_) = 0;
+  Duration etcd_round_trip_ GUARDED_BY(mutex_){};  // Of the last routine call.
   Time next_etcd_check_ GUARDED_BY(mutex_);
   std::atomic<bool> is_out_of_touch_ = false;
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/health/brake.h"
+#include "cluster/health/turns.h"
 
 namespace tine::health {
 namespace {
@@ -91,6 +92,26 @@ TEST_F(StrainTest, ARackIsLetGoOnceItHasLapsedWholeUnlessThisNodeIsStrainedOrOth
   EXPECT_EQ(SetRoster(65), 100);
   SetRoster(100);
   EXPECT_EQ(SetRoster(40), 100);
+}
+
+// The oracle: all who wait speak, unless they have heard of another's report by then.
+TEST(WaitToReport, LetsOnlyAFewOfAnyNumberSpeakAtOnce) {
+  constexpr std::size_t kNodes = 1000;
+  constexpr std::uint64_t kRounds = 200;
+  for (const std::uint32_t waiting : {1U, 30U, 1000U}) {
+    for (const Duration round_trip : {Duration(10ms), Duration(2s)}) {
+      std::size_t spoken = 0;
+      for (std::uint64_t draw = 0; draw < kRounds; ++draw) {
+        std::vector<Duration> waits(waiting);
+        for (std::uint32_t id = 0; id < waiting; ++id) waits[id] = WaitToReport(NodeId{id}, draw, kNodes, round_trip);
+        const auto [first, last] = std::ranges::minmax(waits);
+        EXPECT_LE(last, std::max<Duration>(4s, 16 * round_trip));
+        spoken += std::ranges::count_if(waits, [&](Duration wait) { return wait <= first + round_trip; });
+      }
+      EXPECT_LE(spoken, 3 * kRounds) << waiting;
+    }
+  }
+  EXPECT_EQ(WaitToReport(NodeId{1}, 1, 63, 1s), Duration());
 }
 
 TEST_F(StrainTest, AStrainedNodeHoldsEvenOneAndItsTimeRunsSlowly) {

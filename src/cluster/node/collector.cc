@@ -16,8 +16,18 @@ constexpr std::size_t kMaxHints = 1 << 16;
 // Of a full review. After a restart, all of a large vault at once would crowd out hints here, and repair in etcd.
 constexpr std::size_t kRunsReviewedPerRound = 1000;
 // A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
-constexpr auto kFullReviewInterval = 15s;
+constexpr std::chrono::milliseconds kFullReviewInterval = 15s;
 constexpr auto kFullReviewIntervalPerRun = 1s;
+// And that of all nodes together, also when etcd is too slow to answer them.
+constexpr auto kFullReviewIntervalPerNode = 150ms;
+constexpr auto kRetryIntervalPerNode = 20ms;
+
+int CountNodes(const Catalog& catalog) { return static_cast<int>(catalog.peers.view()->hosts.size()); }
+
+Deadline NextFullReview(const Catalog& catalog, std::size_t runs) {
+  return After(std::max(kFullReviewInterval, CountNodes(catalog) * kFullReviewIntervalPerNode) +
+               runs * kFullReviewIntervalPerRun);
+}
 
 // Or repair would call a part lost that has only moved to one of them.
 void AddPlacesToLook(RunEntry& entry, std::span<const NodeId> nodes) {
@@ -181,6 +191,7 @@ void Collector::Run(const std::stop_token& stop) {
     if (const Result<> freed = CollectIfDue(); !freed) spdlog::warn("cannot free space: {}", freed.error().message);
     if (const Result<> swept = ReviewEngineIfDue(); !swept)
       spdlog::warn("cannot review the programs and checkpoints kept here: {}", swept.error().message);
+    if (!reviewed) Sleep(CountNodes(catalog_) * kRetryIntervalPerNode, stop);
   }
 }
 
@@ -188,7 +199,7 @@ void Collector::Run(const std::stop_token& stop) {
 Result<> Collector::ReviewEngineIfDue() {
   if (!Passed(next_engine_review_)) return {};
   const std::set<RunId> runs = engine_.ListRunsOnDisk();
-  next_engine_review_ = After(kFullReviewInterval + runs.size() * kFullReviewIntervalPerRun);
+  next_engine_review_ = NextFullReview(catalog_, runs.size());
   if (runs.empty()) return {};
   const bool knows_every_run = catalog_.census.ReadComplete().has_value();
   std::set<RunId> gone;
@@ -254,7 +265,7 @@ Result<> Collector::ReviewDue() {
   mend_entries();
   lock.lock();
   if (Passed(due) && next_full_review_ == due) {
-    next_full_review_ = After(kFullReviewInterval + reviewed_in_all * kFullReviewIntervalPerRun);
+    next_full_review_ = NextFullReview(catalog_, reviewed_in_all);
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/worker_pool.h"
 #include "cluster/catalog/ownership.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/node/lowest_ids.h"
@@ -166,6 +167,20 @@ std::unexpected<Error> BeingPutBack(RunId run) {
               ToString(run));
 }
 
+// Together, since each may wait for a holder that is silent.
+Result<std::vector<RunEntry>> ConfirmAll(const Catalog& catalog, std::span<const StoredEntry> stored) {
+  constexpr std::size_t kAtOnce = 16;
+  for (const StoredEntry& one : stored) {
+    if (catalog.census.IsInDoubt(one.entry)) return BeingPutBack(one.entry.id);
+  }
+  std::vector<Result<RunEntry>> confirmed(stored.size());
+  ForEachInParallel(stored.size(), kAtOnce, [&](std::size_t i) { confirmed[i] = ConfirmRecorded(catalog, stored[i]); });
+  std::vector<RunEntry> entries;
+  entries.reserve(confirmed.size());
+  for (Result<RunEntry>& one : confirmed) entries.push_back(TRY(std::move(one)));
+  return entries;
+}
+
 // A run can come out of the bin unknown to a holder that is down, or after a backup of etcd was taken. So only etcd can
 // say that it is there, and only once every node has put back what etcd had forgotten.
 std::unexpected<Error> ConfirmRemoved(const Catalog& catalog, RunId run) {
@@ -317,10 +332,9 @@ Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const User& us
     const RunSummary run = TRY(Decode<RunSummary>(summary, "summary"));
     if (Ownership::Of(run).Admits(user) && runs.Wants(run.id)) runs.Add(run.id, run);
   }
-  for (const StoredEntry& stored :
-       TRY(found ? ReadFound(catalog, *found, needs_closer_look) : ListDespiteDamage(catalog, needs_closer_look))) {
-    if (catalog.census.IsInDoubt(stored.entry)) return BeingPutBack(stored.entry.id);
-    add(TRY(ConfirmRecorded(catalog, stored)));
+  for (const RunEntry& entry : TRY(ConfirmAll(catalog, TRY(found ? ReadFound(catalog, *found, needs_closer_look)
+                                                                 : ListDespiteDamage(catalog, needs_closer_look))))) {
+    add(entry);
   }
   if (catalog.census.era() != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
   return ListRunsFrom::Reply{runs.Take(), runs.next(), found ? found->count : 0};

@@ -36,6 +36,7 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
   std::optional<Result<Census>> census;
   const std::vector<StoredEntry> unsettled = TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled));
   reminders_.TellFormerLeads(shards, unsettled);
+  std::vector<RunId> leaderless;
   for (const StoredEntry& stored : unsettled) {
     if (catalog_.census.IsInDoubt(stored.entry)) {
       if (!census) census = catalog_.census.ReadComplete();
@@ -43,12 +44,12 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
       continue;
     }
     if (NeedsAnotherLead(stored.entry, view, WallClock())) {
-      TRY(Reassign(stored, view));
+      leaderless.push_back(stored.entry.id);
       continue;
     }
     reminders_.RemindIfDue(stored);
   }
-  return {};
+  return Reassign(leaderless, view);
 }
 
 Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
@@ -95,23 +96,43 @@ Result<> Steward::ForgetProofsOfEarlierEras(std::span<const unsigned> shards) {
   return {};
 }
 
-Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
-  const Member earlier = stored.entry.lead;
-  // A node that is back keeps its runs: if it was only cut off, it may still be computing them.
-  const bool is_back = view.live.contains(earlier.node) && !view.IsLive(earlier);
-  const Member next =
-      is_back ? Member{earlier.node, view.live.at(earlier.node)} : *PickOne(view, KeyOf(stored.entry.id));
-  const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
-    return NeedsAnotherLead(entry, view, WallClock()) && std::exchange(entry.lead, next) == earlier;
-  }));
-  if (const NodeId lead = after.entry.lead.node; lead == earlier.node) {
-    spdlog::info("run {}: {} is back, and keeps it", ToString(after.entry.id), ToString(lead));
-  } else {
-    spdlog::info("run {}: {} leads it after {}", ToString(after.entry.id), ToString(lead), ToString(earlier.node));
+// Many in each write, since after a power cut they are all due, and etcd is at its slowest.
+Result<> Steward::Reassign(std::span<const RunId> runs, const ClusterView& view) {
+  constexpr std::size_t kRunsAtOnce = 32;
+  while (!runs.empty()) {
+    const std::span<const RunId> some = runs.first(std::min(runs.size(), kRunsAtOnce));
+    runs = runs.subspan(some.size());
+    std::map<RunId, NodeId> earlier;
+    const auto give_lead = [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
+      RunEntry entry = read.entry;
+      earlier.erase(entry.id);
+      if (read.revision == 0 || catalog_.census.IsInDoubt(entry) || !NeedsAnotherLead(entry, view, WallClock())) {
+        return std::nullopt;
+      }
+      const NodeId lead = earlier[entry.id] = entry.lead.node;
+      // A node that is back keeps its runs: if it was only cut off, it may still be computing them.
+      const bool is_back = view.live.contains(lead) && !view.IsLive(entry.lead);
+      entry.lead = is_back ? Member{lead, view.live.at(lead)} : *PickOne(view, KeyOf(entry.id));
+      ++entry.version;
+      return entry;
+    };
+    TRY(catalog_.table.UpdateAll({some.begin(), some.end()}, give_lead));
+    for (const StoredEntry& after : TRY(catalog_.table.Read(some))) {
+      if (const auto found = earlier.find(after.entry.id); found != earlier.end()) Announce(after, found->second);
+    }
   }
-  catalog_.TellLeadOf(after);
-  catalog_.peers.Tell({&earlier.node, 1}, TellLead{after});
   return {};
+}
+
+void Steward::Announce(const StoredEntry& reassigned, NodeId earlier) {
+  const RunEntry& entry = reassigned.entry;
+  if (entry.lead.node == earlier) {
+    spdlog::info("run {}: {} is back, and keeps it", ToString(entry.id), ToString(earlier));
+  } else {
+    spdlog::info("run {}: {} leads it after {}", ToString(entry.id), ToString(entry.lead.node), ToString(earlier));
+    catalog_.peers.Tell({&earlier, 1}, TellLead{reassigned});
+  }
+  catalog_.TellLeadOf(reassigned);
 }
 
 Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop) {

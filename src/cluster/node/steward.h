@@ -22,7 +22,8 @@ class Steward {
   Result<> Tend(std::span<const unsigned> shards, const ClusterView& view);
   Result<> Resolve(const StoredEntry& stored, const Census& census);
   Result<> ForgetProofsOfEarlierEras(std::span<const unsigned> shards);
-  Result<> Reassign(const StoredEntry& stored, const ClusterView& view);
+  Result<> Reassign(std::span<const RunId> runs, const ClusterView& view);
+  void Announce(const StoredEntry& reassigned, NodeId earlier);
   Result<> SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop);
 
   const Catalog& catalog_;

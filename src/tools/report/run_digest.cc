@@ -67,7 +67,7 @@ Result<RunDigest> DigestOf(RunService& service, const LiveRun& live, const std::
 std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunId> runs,
                                         std::set<RunId>* out_of_reach) {
   constexpr std::size_t kMostLateVisited = 8;
-  constexpr int kMostTries = 4;
+  const Deadline give_up = After(5s);
   std::map<RunId, RunDigest> digests;
   std::vector<RunId> late(runs.begin(), runs.end());
   for (int tries = 1;; ++tries) {
@@ -81,7 +81,7 @@ std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const Run
                       .may_have_gone_back = one->may_have_gone_back};
     }
     if (late.size() <= kMostLateVisited) return digests;
-    if (tries == kMostTries || (tries > 1 && late.size() == asked.size())) break;
+    if (Passed(give_up) || (tries > 1 && late.size() == asked.size())) break;
   }
   if (out_of_reach != nullptr) out_of_reach->insert(late.begin(), late.end());
   return digests;
