@@ -276,7 +276,7 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());
   const bool hold = quick_joins_.OnFork(fork->count, std::chrono::steady_clock::now());
   const CompanionChooser::Choice choice = fresh_.Take(fork->count);
-  site_->companions.Add(fork->snapshot.hash, choice.hashes);
+  if (!driver_.alone()) site_->companions.OnFork(fork->snapshot.hash, choice.hashes);
   const schedule::FreshBlobs fresh{choice.made_bytes, choice.size_bytes};
   schedule::Forecast forecast = Foresee(*fork);
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh, std::move(forecast)); },

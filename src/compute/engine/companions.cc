@@ -14,8 +14,11 @@ constexpr std::size_t kLeastBytes = 128 << 10;
 constexpr std::size_t kBytesPerChild = 2 << 10;
 constexpr std::size_t kMostBytes = 4 << 20;
 constexpr std::size_t kMostOfOneHead = 16384;
-constexpr std::size_t kMostHeads = 64;
-constexpr std::size_t kMostInAll = 2 * kMostOfOneHead;
+// A branch that is no larger goes with its node. So a node of the second level takes all 256 MiB's leaves, in 200 KB.
+constexpr std::size_t kMostBranchBytes = 16 << 10;
+constexpr std::uint64_t kShareOfMemory = 512;  // With 16 GiB, that is for the index of 400 GB.
+constexpr std::uint64_t kLeastMemoryBytes = 1 << 20;
+constexpr std::size_t kBytesPerEntry = 128;
 
 }  // namespace
 
@@ -25,10 +28,8 @@ void CompanionChooser::Add(const Hash& hash, std::size_t size_bytes) {
     if (large_.size() <= kMostLargeBlobs) large_.emplace_back(hash, size_bytes);
     return;
   }
-  small_.emplace_back(hash, size_bytes);
-  for (small_bytes_ += size_bytes; small_bytes_ > kMostBytes || small_.size() > kMostOfOneHead; small_.pop_front()) {
-    small_bytes_ -= small_.front().second;
-  }
+  small_bytes_ += size_bytes;
+  if (small_bytes_ <= kMostBytes && small_.size() <= kMostOfOneHead) small_.emplace_back(hash, size_bytes);
 }
 
 CompanionChooser::Choice CompanionChooser::Take(std::uint32_t children) {
@@ -37,9 +38,10 @@ CompanionChooser::Choice CompanionChooser::Take(std::uint32_t children) {
     choice.hashes.push_back(made.first);
     choice.size_bytes += made.second;
   };
-  for (const Made& made : small_ | std::views::reverse) {
-    if (choice.size_bytes + made.second > kLeastBytes + children * kBytesPerChild) break;
-    choose(made);
+  // Some of them would be nodes without what is below those, which would then have to be asked for one by one.
+  if (small_.size() <= kMostOfOneHead &&
+      small_bytes_ <= std::min(kMostBytes, kLeastBytes + (children * kBytesPerChild))) {
+    std::ranges::for_each(small_ | std::views::reverse, choose);
   }
   if (large_.size() <= kMostLargeBlobs) std::ranges::for_each(large_, choose);
   small_.clear();
@@ -48,23 +50,93 @@ CompanionChooser::Choice CompanionChooser::Take(std::uint32_t children) {
   return choice;
 }
 
-void Companions::Add(const Hash& head, std::span<const Hash> hashes) {
-  if (hashes.empty()) return;
-  const std::lock_guard lock(mutex_);
-  auto entry = std::ranges::find(heads_, head, &decltype(heads_)::value_type::first);
-  if (entry == heads_.end()) entry = heads_.insert(entry, {head, {}});
-  for (const Hash& hash : hashes) {
-    if (hash == head || entry->second.size() >= kMostOfOneHead) continue;
-    entry->second.push_back(hash);
-    ++count_;
-  }
-  for (; heads_.size() > kMostHeads || count_ > kMostInAll; heads_.pop_front()) count_ -= heads_.front().second.size();
+Companions::Companions(RunCache& cache)
+    : cache_(cache),
+      most_bytes_(std::max(kLeastMemoryBytes, cache.account().budget().limit_bytes() / kShareOfMemory)) {}
+
+void Companions::OnFork(const Hash& head, std::span<const Hash> fresh) {
+  const MutexLock lock(mutex_);
+  if (!entries_.contains(head)) Note(head).level = IndexPart::kHead;
+  Append(head, fresh);
+  ForgetOldest();
 }
 
-std::vector<Hash> Companions::Of(const Hash& head) const {
-  const std::lock_guard lock(mutex_);
-  const auto entry = std::ranges::find(heads_, head, &decltype(heads_)::value_type::first);
-  return entry == heads_.end() ? std::vector<Hash>() : entry->second;
+void Companions::Add(const Hash& head, std::span<const Hash> hashes) {
+  cache_.KeepCopies(hashes);
+  const MutexLock lock(mutex_);
+  Append(head, hashes);
+  ForgetOldest();
+}
+
+std::vector<Hash> Companions::Of(const Hash& hash) {
+  const MutexLock lock(mutex_);
+  const auto found = entries_.find(hash);
+  if (found == entries_.end()) return {};
+  Entry& entry = found->second;
+  if (const std::optional<int> level = std::exchange(entry.level, std::nullopt)) {
+    const Account::Scope scope(&cache_.account());
+    std::vector<Hash> chosen;
+    Choose({hash, *level}, {entry.hashes.begin(), entry.hashes.end()}, chosen);
+    Append(hash, chosen);
+  }
+  std::vector<Hash> hashes = entry.hashes;
+  ForgetOldest();
+  return hashes;
+}
+
+void Companions::Choose(const IndexPart& part, const std::unordered_set<Hash>& fresh, std::vector<Hash>& chosen) {
+  const std::optional<Blob> blob = Read(part.hash);
+  if (!blob) return;
+  for (const IndexPart& below : part.Below(blob->bytes()).value_or(std::vector<IndexPart>())) {
+    if (entries_.contains(below.hash)) continue;
+    if (fresh.contains(below.hash)) {
+      Note(below.hash);
+      if (below.level != IndexPart::kRecipe) Choose(below, fresh, chosen);
+    } else if (Load load; Gather(below, load)) {
+      for (const Hash& hash : load.hashes) Note(hash);
+      chosen.insert(chosen.end(), load.hashes.begin(), load.hashes.end());
+    } else {
+      Note(below.hash).level = below.level;
+    }
+  }
+}
+
+bool Companions::Gather(const IndexPart& part, Load& load) {
+  if (entries_.contains(part.hash)) return true;
+  const std::optional<Blob> blob = Read(part.hash);
+  if (!blob) return false;
+  load.size_bytes += blob->bytes().size();
+  if (load.size_bytes > kMostBranchBytes) return false;
+  for (const IndexPart& below : part.Below(blob->bytes()).value_or(std::vector<IndexPart>())) {
+    if (!Gather(below, load)) return false;
+  }
+  load.hashes.push_back(part.hash);
+  return true;
+}
+
+std::optional<Blob> Companions::Read(const Hash& hash) {
+  return cache_.IsInMemory(hash) ? cache_.Find(hash) : std::nullopt;
+}
+
+Companions::Entry& Companions::Note(const Hash& hash) {
+  const auto [entry, is_new] = entries_.try_emplace(hash);
+  if (is_new) order_.push_back(hash);
+  return entry->second;
+}
+
+void Companions::Append(const Hash& head, std::span<const Hash> hashes) {
+  std::vector<Hash>& all = Note(head).hashes;
+  for (const Hash& hash : hashes) {
+    if (hash == head || all.size() >= kMostOfOneHead) continue;
+    all.push_back(hash);
+    ++companions_;
+  }
+}
+
+void Companions::ForgetOldest() {
+  for (; (order_.size() * kBytesPerEntry) + (companions_ * sizeof(Hash)) > most_bytes_; order_.pop_front()) {
+    companions_ -= entries_.extract(order_.front()).mapped().hashes.size();
+  }
 }
 
 }  // namespace tine::engine

@@ -25,7 +25,7 @@ struct Site {
   std::unique_ptr<RunCache> cache;
   SpillRelief spill_relief{*cache};
   std::stop_source ended;
-  Companions companions;
+  Companions companions{*cache};
   Arrivals<Result<>> blobs;
   Arrivals<FoldReply> folds;                    // By the request's name.
   std::atomic<std::uint64_t> logged_bytes = 0;  // By this node's attempts. The lead keeps them all in memory.

@@ -13,6 +13,7 @@ namespace tine {
 namespace {
 
 using cache::Entry;
+using cache::Standing;
 using cache::Worth;
 
 // What RetireInTime keeps, for each byte of the budget. Their entries then take a thirtieth of it.
@@ -119,7 +120,8 @@ struct RunCache::State {
       if (made && !is_in_doubt) order.CountMaking(*entry);
       if (!is_in_doubt) return hash;
     }
-    const std::shared_ptr<Body> held_in_memory = TRY(Add(hash, bytes, made, position));
+    const std::shared_ptr<Body> held_in_memory =
+        TRY(Add(hash, bytes, made ? Standing::kKept : Standing::kAwaited, position));
     if (is_in_doubt) DropSpilledCopy(hash);
     return hash;
   }
@@ -137,29 +139,28 @@ struct RunCache::State {
     shelf->spill->Remove(offset, size);
   }
 
-  Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made, Position position) {
+  Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, Standing standing, Position position) {
     DropRetired(bytes.size());
     const std::shared_ptr<Body> fresh = TRY(Body::Create(bytes.size(), shelf->arena, position));
     fresh->is_frame() ? StreamInto(fresh->bytes(), bytes) : void(std::ranges::copy(bytes, fresh->bytes().begin()));
-    std::shared_ptr<Body> body = Admit(hash, fresh, made);
+    std::shared_ptr<Body> body = Admit(hash, fresh, standing);
     TRY(order.Trim());
     return body;
   }
 
-  // The body in memory under this hash, which is the one given unless another thread was quicker.
-  std::shared_ptr<Body> Admit(const Hash& hash, const std::shared_ptr<Body>& body, bool made) const {
+  // The body in memory under this hash, which is the one given unless another thread was quicker. kKept says
+  // that it has been made here.
+  std::shared_ptr<Body> Admit(const Hash& hash, const std::shared_ptr<Body>& body, Standing standing) const {
     const auto lock = order.Lock(hash);
-    const auto [found, is_new] = shelf->entries[cache::ShardOf(hash)].try_emplace(hash);
-    auto& [key, entry] = *found;
+    auto& [key, entry] = *shelf->entries[cache::ShardOf(hash)].try_emplace(hash).first;
     if (!entry.body) {
       entry.hash = &key;
       entry.shelf = shelf.get();
       entry.body = body;
       entry.size = static_cast<std::uint32_t>(body->bytes().size());
+      entry.standing = order.WasDropped(hash) ? Standing::kKept : standing;
     }
-    if (is_new) entry.is_passing = !order.WasDropped(hash);
-    if (made) order.CountMaking(entry);
-    order.Touch(entry);
+    standing == Standing::kKept ? order.CountMaking(entry) : order.Touch(entry);
     return entry.body;
   }
 
@@ -168,7 +169,7 @@ struct RunCache::State {
     Entry* entry = shelf->Find(hash);
     if (entry == nullptr) return nullptr;
     if (entry->body) {
-      order.Touch(*entry);
+      order.NoteRead(*entry);
       return entry->body;
     }
     const std::uint64_t offset = entry->spill_offset;
@@ -189,7 +190,7 @@ struct RunCache::State {
       shelf->Erase(hash);
       return nullptr;
     }
-    std::shared_ptr<Body> body = Admit(hash, fresh, /*made=*/false);
+    std::shared_ptr<Body> body = Admit(hash, fresh, Standing::kPassing);
     std::ignore = order.Trim();  // A full disk is reported by the next Put.
     return body;
   }
@@ -322,6 +323,13 @@ Result<Hash> RunCache::Put(ByteView bytes, Position position) {
 
 Result<Hash> RunCache::PutCopy(ByteView bytes) { return state_->Put(bytes, /*made=*/false, /*position=*/{}); }
 
+void RunCache::KeepCopies(std::span<const Hash> hashes) {
+  for (const Hash& hash : hashes) {
+    const auto lock = state_->order.Lock(hash);
+    if (Entry* entry = state_->shelf->Find(hash)) state_->order.Keep(*entry);
+  }
+}
+
 bool RunCache::Contains(const Hash& hash) const {
   if (spool_ != nullptr && spool_->Contains(hash)) return true;
   const auto lock = state_->order.Lock(hash);
@@ -353,7 +361,7 @@ Hash RunCache::DerivedKey(Hash key) {
 
 Result<Frame> RunCache::DeriveFrame(const Hash& key, ByteView bytes, Position position) {
   if (bytes.size() != kFrameBytes) return Fail(ErrorKind::kBadInput, "a block has {} bytes", bytes.size());
-  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, /*made=*/false, position)), DerivedKey(key));
+  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, Standing::kPassing, position)), DerivedKey(key));
 }
 
 std::optional<Frame> RunCache::FindDerivedFrame(const Hash& key) { return FindFrame(DerivedKey(key)); }
@@ -363,7 +371,7 @@ std::optional<Frame> RunCache::FindFrameInMemory(const Hash& hash, bool only_if_
   Entry* entry = state_->shelf->Find(hash);
   if (entry == nullptr || !entry->body || !entry->body->is_frame()) return std::nullopt;
   if (only_if_pinned && !entry->body->is_pinned()) return std::nullopt;
-  state_->order.Touch(*entry);
+  state_->order.NoteRead(*entry);
   return FrameOf(entry->body, hash);
 }
 

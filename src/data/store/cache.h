@@ -59,6 +59,8 @@ class RunCache : public BlobSink {
   Result<Hash> Put(ByteView bytes, Position position);
   // For one that can be fetched again. It is dropped rather than spilled.
   Result<Hash> PutCopy(ByteView bytes);
+  // These will be read again and again, so they are to last as long as what was made here.
+  void KeepCopies(std::span<const Hash> hashes);
   bool Contains(const Hash& hash) const;
   bool IsInMemory(const Hash& hash) const;
   // How often its spill file has been found damaged. A blob that is put after a fault is not harmed by that one.

@@ -11,6 +11,7 @@
 #include <future>
 #include <random>
 #include <thread>
+#include <unordered_set>
 
 #include "base/testing/refused_calls.h"
 #include "data/store/arena.h"
@@ -133,14 +134,75 @@ TEST(Cache, CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain) {
   const std::unique_ptr<RunCache> run = cache.OpenRun().value();
   std::uint32_t next = 1;
   const auto scan = [&] {
-    for (int i = 0; i < 1100; ++i) ASSERT_TRUE(run->PutCopy(Numbered(next++)));
+    for (int i = 0; i < 1100; ++i) ASSERT_TRUE(run->Find(run->PutCopy(Numbered(next++)).value()));
   };
   const Hash hot = run->PutCopy(Numbered(0)).value();
+  ASSERT_TRUE(run->Find(hot));
   scan();
   ASSERT_FALSE(run->Contains(hot));
   ASSERT_TRUE(run->PutCopy(Numbered(0)));
   scan();
   EXPECT_TRUE(run->Contains(hot));
+}
+
+class FullCacheTest : public testing::Test {
+ protected:
+  // Makes a twentieth more than fits.
+  FullCacheTest() {
+    while (made_.empty() || CountInMemory() == made_.size()) {
+      for (int i = 0; i < 200; ++i) made_.push_back(run_->Put(Numbered(next_++)).value());
+    }
+  }
+
+  std::size_t CountInMemory() const {
+    return std::ranges::count_if(made_, [&](const Hash& hash) { return run_->IsInMemory(hash); });
+  }
+  // Whether it had to be fetched.
+  bool Read(std::uint32_t number) {
+    const Bytes bytes = Numbered(number);
+    if (run_->Find(HashBytes(bytes))) return false;
+    EXPECT_TRUE(run_->Find(run_->PutCopy(bytes).value()));
+    return true;
+  }
+
+  Cache cache_{256 << 20, testing::TempDir()};
+  std::unique_ptr<RunCache> run_ = cache_.OpenRun().value();
+  std::uint32_t next_ = 1000;
+  std::vector<Hash> made_;
+};
+
+TEST_F(FullCacheTest, ServingAllThatItMadeWhileItReadsCopiesSpillsLittleMore) {
+  std::vector<Hash> unserved = made_;
+  std::ranges::shuffle(unserved, std::mt19937(1));
+  std::unordered_set<Hash> spilled;
+  for (std::size_t i = 0; i < unserved.size(); ++i) {
+    ASSERT_TRUE(run_->Find(unserved[i]));
+    Read(next_++);
+    if (i % 50 != 0) continue;
+    for (const Hash& hash : made_) {
+      if (!run_->IsInMemory(hash)) spilled.insert(hash);
+    }
+  }
+  EXPECT_LT(spilled.size(), made_.size() / 6);
+}
+
+TEST_F(FullCacheTest, ATableThatIsReadAgainAndAgainStaysAmongCopiesThatAreReadOnce) {
+  constexpr std::uint32_t kTableBlocks = 1000;
+  int fetched = 0;
+  for (int pass = 0; pass < 5; ++pass) {
+    fetched = 0;
+    for (std::uint32_t block = 0; block < kTableBlocks; ++block) {
+      fetched += Read(block) ? 1 : 0;
+      Read(next_++);
+    }
+  }
+  EXPECT_LT(fetched, kTableBlocks / 50);
+}
+
+TEST_F(FullCacheTest, WhatWasFetchedAheadOutlastsWhatHasBeenRead) {
+  const Hash ahead = run_->PutCopy(Numbered(0)).value();
+  for (int i = 0; i < 1000; ++i) Read(next_++);
+  EXPECT_TRUE(run_->Contains(ahead));
 }
 
 TEST_F(CacheTest, DropsWhatIsRetiredUnlessItWasMadeTwice) {

@@ -10,6 +10,15 @@ namespace {
 constexpr int kMostSkipped = 256;
 constexpr std::uint64_t kMostDropsNoted = 1 << 22;
 
+// Copies that have been fetched ahead may take this share of the budget, for so long.
+constexpr std::int64_t kShareForAwaited = 8;
+constexpr std::chrono::nanoseconds kLongestAwaited = std::chrono::seconds(10);
+// Those that have been read keep this much, for a neighbouring task's sake.
+constexpr std::int64_t kShareForPassing = 32;
+constexpr std::int64_t kUsefulPassingBytes = 16 << 20;
+
+std::int64_t Now() { return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
+
 std::uint16_t MarkOf(const Hash& hash) { return hash.bytes[8] << 8 | hash.bytes[9] | 1; }
 
 }  // namespace
@@ -30,9 +39,9 @@ void EvictionOrder::Touch(Entry& entry) {
   if (entry.is_linked()) {
     queue.entries.erase(queue.entries.iterator_to(entry));
   } else {
-    bytes_[entry.is_passing] += entry.size;
+    BytesOf(entry.standing) += entry.size;
   }
-  entry.last_used = std::chrono::steady_clock::now().time_since_epoch().count();
+  entry.last_used = Now();
   queue.entries.push_back(entry);
   if (changes_oldest) queue.NoteOldest();
 }
@@ -42,36 +51,47 @@ void EvictionOrder::Unlink(Entry& entry) {
   Queue& queue = QueueOf(entry);
   queue.entries.erase(queue.entries.iterator_to(entry));
   queue.NoteOldest();
-  bytes_[entry.is_passing] -= entry.size;
+  BytesOf(entry.standing) -= entry.size;
 }
 
 void EvictionOrder::PutFirst(Entry& entry) {
   if (!entry.is_linked()) return;
   Unlink(entry);
-  entry.is_passing = true;
+  entry.standing = Standing::kPassing;
   entry.last_used = 0;
   QueueOf(entry).entries.push_front(entry);
   QueueOf(entry).NoteOldest();
-  bytes_[entry.is_passing] += entry.size;
+  BytesOf(entry.standing) += entry.size;
 }
+
+void EvictionOrder::Move(Entry& entry, Standing standing) {
+  if (entry.standing != standing) Unlink(entry);
+  entry.standing = standing;
+  if (entry.body) Touch(entry);
+}
+
+void EvictionOrder::NoteRead(Entry& entry) {
+  Move(entry, entry.standing == Standing::kAwaited ? Standing::kPassing : entry.standing);
+}
+
+void EvictionOrder::Keep(Entry& entry) { Move(entry, Standing::kKept); }
 
 void EvictionOrder::CountMaking(Entry& entry) {
   if (entry.makings < UINT8_MAX) ++entry.makings;
-  const bool was_linked = entry.is_linked();
-  if (entry.is_passing) Unlink(entry);
-  entry.is_passing = false;
-  if (was_linked) Touch(entry);
+  Keep(entry);
 }
 
 void EvictionOrder::NoteDropped(const Hash& hash) {
-  std::vector<std::uint16_t>& dropped = shards_[ShardOf(hash)].dropped;
-  dropped.resize(std::min(kMostDropsNoted, 4 * budget_.limit_bytes() / kFrameBytes) / kShards + 1);
-  dropped[std::hash<Hash>()(hash) % dropped.size()] = MarkOf(hash);
+  std::vector<Marks>& dropped = shards_[ShardOf(hash)].dropped;
+  dropped.resize(std::min(kMostDropsNoted, 4 * budget_.limit_bytes() / kFrameBytes) / kShards / Marks().size() + 1);
+  Marks& marks = dropped[std::hash<Hash>()(hash) % dropped.size()];
+  std::shift_right(marks.begin(), marks.end(), 1);
+  marks.front() = MarkOf(hash);
 }
 
 bool EvictionOrder::WasDropped(const Hash& hash) const {
-  const std::vector<std::uint16_t>& dropped = shards_[ShardOf(hash)].dropped;
-  return !dropped.empty() && dropped[std::hash<Hash>()(hash) % dropped.size()] == MarkOf(hash);
+  const std::vector<Marks>& dropped = shards_[ShardOf(hash)].dropped;
+  return !dropped.empty() && std::ranges::count(dropped[std::hash<Hash>()(hash) % dropped.size()], MarkOf(hash)) > 0;
 }
 
 Result<> EvictionOrder::Trim(std::uint64_t wanted_bytes) {
@@ -80,13 +100,16 @@ Result<> EvictionOrder::Trim(std::uint64_t wanted_bytes) {
   return {};
 }
 
-Entry* EvictionOrder::FindVictim(bool is_passing, std::unique_lock<std::mutex>& lock) {
-  const auto oldest = [&](const Shard& shard) { return shard.queues[is_passing].oldest.load(); };
-  for (int skipped = 0; skipped < kMostSkipped; ++skipped) {
-    Shard& shard = *std::ranges::min_element(shards_, {}, oldest);
-    if (oldest(shard) == kNever && bytes_[is_passing] == 0) break;
+EvictionOrder::Shard& EvictionOrder::ShardWithOldest(Standing standing) {
+  return *std::ranges::min_element(
+      shards_, {}, [&](const Shard& shard) { return shard.queues[std::to_underlying(standing)].oldest.load(); });
+}
+
+Entry* EvictionOrder::FindVictim(Standing standing, std::unique_lock<std::mutex>& lock) {
+  for (int skipped = 0; skipped < kMostSkipped && BytesOf(standing) > 0; ++skipped) {
+    Shard& shard = ShardWithOldest(standing);
     lock = std::unique_lock(shard.mutex);
-    if (auto& entries = shard.queues[is_passing].entries; !entries.empty()) {
+    if (auto& entries = shard.queues[std::to_underlying(standing)].entries; !entries.empty()) {
       if (entries.front().body.use_count() == 1) return &entries.front();
       Touch(entries.front());
     }
@@ -95,13 +118,31 @@ Entry* EvictionOrder::FindVictim(bool is_passing, std::unique_lock<std::mutex>& 
   return nullptr;
 }
 
+Standing EvictionOrder::FirstToGo() {
+  const auto limit_bytes = static_cast<std::int64_t>(budget_.limit_bytes());
+  const auto oldest = [&](Standing standing) -> std::int64_t {
+    return ShardWithOldest(standing).queues[std::to_underlying(standing)].oldest;
+  };
+  const std::int64_t room_bytes =
+      std::max(limit_bytes / kShareForPassing, std::min(limit_bytes / kShareForAwaited, kUsefulPassingBytes));
+  const std::int64_t pinned_bytes = budget_.LeastCachedBytes() - (limit_bytes / 16);
+  if (BytesOf(Standing::kPassing) - pinned_bytes > room_bytes || oldest(Standing::kPassing) == 0) {
+    return Standing::kPassing;
+  }
+  const bool are_in_vain = BytesOf(Standing::kAwaited) > limit_bytes / kShareForAwaited ||
+                           oldest(Standing::kAwaited) < Now() - kLongestAwaited.count();
+  if (!are_in_vain) return Standing::kKept;
+  return oldest(Standing::kPassing) < oldest(Standing::kAwaited) ? Standing::kPassing : Standing::kAwaited;
+}
+
 Entry* EvictionOrder::PickVictim(std::unique_lock<std::mutex>& lock) {
-  const std::int64_t least_bytes = budget_.LeastCachedBytes();
-  if (resident_bytes() <= least_bytes) return nullptr;
-  // What has been fetched ahead needs some room.
-  const bool passing_first = std::cmp_greater(bytes_[true] - least_bytes, budget_.limit_bytes() / 16);
-  Entry* victim = FindVictim(passing_first, lock);
-  return victim != nullptr ? victim : FindVictim(!passing_first, lock);
+  if (resident_bytes() <= budget_.LeastCachedBytes()) return nullptr;
+  const Standing first = FirstToGo();
+  Entry* victim = FindVictim(first, lock);
+  for (const Standing next : {Standing::kKept, Standing::kPassing, Standing::kAwaited}) {
+    if (victim == nullptr && next != first) victim = FindVictim(next, lock);
+  }
+  return victim;
 }
 
 Result<bool> EvictionOrder::EvictOne() {
@@ -114,7 +155,8 @@ Result<bool> EvictionOrder::EvictOne() {
   body = entry->body;
   const Hash hash = *entry->hash;
   Unlink(*entry);
-  if (entry->worth() != Worth::kNone && !entry->is_spilled()) {
+  const bool had_other_source = entry->worth() == Worth::kNone || entry->is_spilled();
+  if (!had_other_source) {
     lock.unlock();
     const Result<std::uint64_t> offset = shelf->spill->Add(body->bytes());
     lock.lock();
@@ -128,9 +170,11 @@ Result<bool> EvictionOrder::EvictOne() {
   }
   if (entry->is_linked()) return true;  // It was used meanwhile.
   entry->body.reset();
-  if (entry->is_spilled()) return true;
-  NoteDropped(hash);
-  shelf->Erase(hash);
+  // Each blob that was made here leaves once in its turn, and a copy may have been fetched too soon.
+  if (entry->standing == Standing::kPassing || (entry->standing == Standing::kKept && had_other_source)) {
+    NoteDropped(hash);
+  }
+  if (!entry->is_spilled()) shelf->Erase(hash);
   return true;
 }
 

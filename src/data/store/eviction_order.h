@@ -24,6 +24,14 @@ enum class Worth : std::uint8_t {
   kMadeAgain,
 };
 
+// Which queue an entry is in.
+enum class Standing : std::uint8_t {
+  kKept,     // Made here, or wanted again after it was dropped.
+  kAwaited,  // A copy that nobody has read yet.
+  kPassing,  // One that has been read, or a blob that was read back from the disk.
+};
+inline constexpr std::size_t kStandings = 3;
+
 struct Shelf;
 
 // It is linked into the eviction order while it is in memory, unless it is on its way out.
@@ -35,10 +43,10 @@ struct Entry : boost::intrusive::list_base_hook<> {
   std::shared_ptr<Body> body;  // Null if it is only on disk.
   std::uint64_t spill_offset = kNotSpilled;
   std::int64_t last_used = 0;
-  std::uint32_t size = 0;
+  std::uint32_t size : 24 = 0;
+  Standing standing : 8 = Standing::kKept;
   std::uint32_t makings : 8 = 0;  // It sticks at its most.
   bool is_remade : 1 = false;
-  bool is_passing : 1 = false;   // Which queue it is in.
   std::uint32_t maker : 22 = 0;  // A RunCache::Maker.
 
   bool is_spilled() const { return spill_offset != kNotSpilled; }
@@ -65,8 +73,9 @@ struct Shelf : std::enable_shared_from_this<Shelf> {
 
 // Least recently used first, across all shards. No I/O is done under a mutex, and no thread holds two.
 //
-// Most copies are read once, and must not push what was made here to the disk. So they are only *passing*, and go
-// first; unless one has been dropped lately and was wanted again.
+// Most copies are read once, and must not push what was made here to the disk. Nor must what is read back from there,
+// or a node that is a little short would spill all that it has. So they are only *passing*, and go first; unless one
+// has been dropped lately and was wanted again. See journal/spilling.md.
 class EvictionOrder {
  public:
   explicit EvictionOrder(MemoryBudget& budget) : budget_(budget) {}
@@ -78,6 +87,8 @@ class EvictionOrder {
 
   // These need the mutex of the blob's shard.
   void Touch(Entry& entry);
+  void NoteRead(Entry& entry);
+  void Keep(Entry& entry);
   void Unlink(Entry& entry);
   void PutFirst(Entry& entry);  // For one that will not be wanted.
   void CountMaking(Entry& entry);
@@ -86,10 +97,13 @@ class EvictionOrder {
   // Gives back spares and then evicts, until the budget has room for that much more, or nothing more can go. Then
   // it waits for what is leaving.
   Result<> Trim(std::uint64_t wanted_bytes = 0);
-  std::int64_t resident_bytes() const { return bytes_[false] + bytes_[true]; }
+  std::int64_t resident_bytes() const { return bytes_[0] + bytes_[1] + bytes_[2]; }
 
  private:
   static constexpr std::int64_t kNever = INT64_MAX;
+
+  // The latest first. With one to a place, two blocks of a table would wipe each other out at every pass.
+  using Marks = std::array<std::uint16_t, 4>;
 
   struct Queue {
     boost::intrusive::list<Entry> entries;
@@ -99,21 +113,28 @@ class EvictionOrder {
   };
   struct alignas(64) Shard {
     std::mutex mutex;
-    std::array<Queue, 2> queues;         // By is_passing.
-    std::vector<std::uint16_t> dropped;  // A few bits of hashes, each in a place that its other bits choose.
+    std::array<Queue, kStandings> queues;
+    std::vector<Marks> dropped;  // A few bits of hashes, each in a place that its other bits choose.
   };
 
-  Queue& QueueOf(const Entry& entry) { return shards_[ShardOf(*entry.hash)].queues[entry.is_passing]; }
+  Queue& QueueOf(const Entry& entry) {
+    return shards_[ShardOf(*entry.hash)].queues[std::to_underlying(entry.standing)];
+  }
+  std::atomic<std::int64_t>& BytesOf(Standing standing) { return bytes_[std::to_underlying(standing)]; }
+  // Leaves it the latest to have been used, if it is in memory.
+  void Move(Entry& entry, Standing standing);
+  Shard& ShardWithOldest(Standing standing);
+  Standing FirstToGo();
   void NoteDropped(const Hash& hash);
   // The oldest that is not in use. If there is one, `lock` holds its shard.
-  Entry* FindVictim(bool is_passing, std::unique_lock<std::mutex>& lock);
+  Entry* FindVictim(Standing standing, std::unique_lock<std::mutex>& lock);
   Entry* PickVictim(std::unique_lock<std::mutex>& lock);
   Result<bool> EvictOne();
 
   MemoryBudget& budget_;
   Spares spares_;
   std::array<Shard, kShards> shards_;
-  std::array<std::atomic<std::int64_t>, 2> bytes_{};  // By is_passing.
+  std::array<std::atomic<std::int64_t>, kStandings> bytes_{};
 };
 
 }  // namespace tine::cache

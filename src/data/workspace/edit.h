@@ -24,6 +24,9 @@ class TaskBlobs : public BlockSource, public BlobSink {
  public:
   virtual const TaskId& task() const = 0;
 
+  // Whether Get is sure not to wait for another node. It decides only what is prefetched.
+  virtual bool IsAtHand(const Ref& /*ref*/) const { return true; }
+
   // Like Put, for the contents of a block. Where they belong is only a hint.
   virtual Result<Hash> PutBlock(BlockIndex /*block*/, ByteView contents) { return Put(contents); }
 

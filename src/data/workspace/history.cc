@@ -39,6 +39,14 @@ void History::Wrote(BlockIndex block, const Mask& stored, const Mask& changed) {
 
 void History::Merged(const TaskId& child, const Edit& edit) { Add(merged_, edit.block, child, edit.mask); }
 
+void History::MergedAll(const TaskId& child, std::span<const Edit> edits) {
+  for (std::span<const Edit> some; !edits.empty() && !open_.empty(); edits = edits.subspan(some.size())) {
+    some = FirstStretchOrEdit(edits);
+    some.size() > 1 ? merged_.AddWhole(some.front().block, EditStretch{some}.end(), StampFor(child))
+                    : Merged(child, some.front());
+  }
+}
+
 void History::Merged(const TaskId& child, const Patch& patch) {
   if (open_.empty()) return;
   patch.is_closed() ? closed_.Add(patch, StampFor(child)) : patched_.Add(*open_.rbegin(), patch, StampFor(child));
@@ -88,6 +96,15 @@ void History::Reduced(const TaskId& child, const RangeSet& places) {
 }
 
 Result<std::optional<History::Clash>> History::CheckEdits(const ForkPoint& fork, std::span<const Edit> edits) const {
+  for (std::span<const Edit> some; !edits.empty(); edits = edits.subspan(some.size())) {
+    some = FirstStretchOrEdit(edits);
+    if (some.size() > 1 && !MayClash(fork, EditStretch{some})) continue;
+    if (std::optional<Clash> clash = TRY(CheckEach(fork, some))) return clash;
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<History::Clash>> History::CheckEach(const ForkPoint& fork, std::span<const Edit> edits) const {
   for (const Edit& edit : edits) {
     std::uint32_t lowest = freed_.FirstOverlap(edit.block, edit.mask, fork.moment);
     for (const WriteLog* log : {&stored_, &merged_, &reduced_}) {
@@ -191,12 +208,31 @@ Result<std::optional<History::Clash>> History::CheckFreesIn(const ForkPoint& for
   return std::nullopt;
 }
 
+bool History::MayClash(const ForkPoint& fork, std::span<const Edit> edits) const {
+  for (std::span<const Edit> some; !edits.empty(); edits = edits.subspan(some.size())) {
+    some = FirstStretchOrEdit(edits);
+    if (some.size() > 1 ? MayClash(fork, EditStretch{some}) : MayClash(fork, some.front())) return true;
+  }
+  return false;
+}
+
 bool History::MayClash(const ForkPoint& fork, const Edit& edit) const {
   if (freed_.FirstOverlap(edit.block, edit.mask, fork.moment) < Bitmap::kBits) return true;
   if (closed_.Touch(SectionOf(edit.block), OnlyAt(PositionOf(edit.block)))) return true;
   if (patched_.Overlap(edit.block, edit.mask, fork.moment)) return true;
   return std::ranges::any_of(std::array{&stored_, &changed_, &merged_, &reduced_}, [&](const WriteLog* log) {
     return log->Overlap(edit.block, edit.mask, fork.moment) != nullptr;
+  });
+}
+
+bool History::MayClash(const ForkPoint& fork, const EditStretch& stretch) const {
+  if (freed_.First(stretch.range(), fork.moment) != nullptr) return true;
+  const SectionIndex first = SectionOf(stretch.begin());
+  if (std::min(closed_.NextSection(first), patched_.NextSection(first, fork.moment)) <= SectionOf(stretch.end() - 1)) {
+    return std::ranges::any_of(stretch.edits, [&](const Edit& edit) { return MayClash(fork, edit); });
+  }
+  return std::ranges::any_of(std::array{&stored_, &changed_, &merged_, &reduced_}, [&](const WriteLog* log) {
+    return log->Touches(stretch.begin(), stretch.end(), fork.moment);
   });
 }
 

@@ -7,6 +7,7 @@
 #include "data/workspace/free_log.h"
 #include "data/workspace/own_write.h"
 #include "data/workspace/patch_log.h"
+#include "data/workspace/stretches.h"
 #include "data/workspace/workspace.h"
 #include "data/workspace/write_log.h"
 
@@ -38,6 +39,7 @@ class History {
 
   void Wrote(BlockIndex block, const Mask& stored, const Mask& changed);
   void Merged(const TaskId& child, const Edit& edit);
+  void MergedAll(const TaskId& child, std::span<const Edit> edits);
   void Merged(const TaskId& child, const Patch& patch);
   // By the task itself, or by a child that it has merged.
   void NoteFreed(const TaskId& author, const Freed& freed);
@@ -62,13 +64,15 @@ class History {
     return freed_.First({address, address + 1}, fork.moment);
   }
   // Whether CheckEdits might find a clash. It reads no block, and needs no patch to be opened.
-  bool MayClash(const ForkPoint& fork, const Edit& edit) const;
+  bool MayClash(const ForkPoint& fork, std::span<const Edit> edits) const;
   // For a child's reductions, which clash only with what other children stored or freed.
   std::optional<Clash> CheckReductions(const ForkPoint& fork, const RangeSet& places) const;
 
  private:
   const WriteLog::Stamp& StampFor(const TaskId& author);
   void Add(WriteLog& log, BlockIndex block, const TaskId& author, const Mask& mask);
+  bool MayClash(const ForkPoint& fork, const Edit& edit) const;
+  bool MayClash(const ForkPoint& fork, const EditStretch& stretch) const;
   // Of all but patches.
   Blocks BlocksWritten(const ForkPoint& fork, SectionIndex section) const;
   // No section from `section` up to the result has a write other than a free.
@@ -76,6 +80,7 @@ class History {
   // Of these logs, the patches, and the frees of any task but `except`.
   Clash ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs,
                 const TaskId& except = {}) const;
+  Result<std::optional<Clash>> CheckEach(const ForkPoint& fork, std::span<const Edit> edits) const;
   // For their bytes in `range`, which is within one section.
   Result<std::optional<Clash>> CheckFreesIn(const ForkPoint& fork, std::span<const Freed> frees, Range range);
   // The parent's unmarked changes to the edit's bytes, less those that it has undone since the fork.

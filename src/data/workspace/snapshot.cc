@@ -12,13 +12,106 @@ constexpr int kTopLevel = 4;
 static_assert(kBlockBytes << (kBitsPerLevel * (kTopLevel + 1)) == abi::kMemoryLimit);
 static_assert(SnapshotTrees::kBlocksPerSecondLevelNode == 1 << (2 * kBitsPerLevel));
 
+static_assert(IndexPart::kHead == kTopLevel + 1);
+
 constexpr std::size_t kMostRecentBlocks = 32;
+// At a miss. So a reader of all of a node's branches waits about four times, and none fetches over thrice what it has.
+constexpr std::size_t kSiblingsAskedForEachAtHand = 2;
 
 std::uint8_t BranchOf(BlockIndex block, int level) {
   return std::to_underlying(block) >> (kBitsPerLevel * level) & ((1 << kBitsPerLevel) - 1);
 }
 
 }  // namespace
+
+bool SnapshotTrees::Node::Valid() const {
+  return std::ranges::adjacent_find(branches, std::greater_equal(), &Branch::first) == branches.end() &&
+         (branches.empty() || branches.back().first < 1 << kBitsPerLevel);
+}
+
+const SnapshotTrees::Node::Branch* SnapshotTrees::Node::Find(std::uint8_t branch) const {
+  const auto found = std::ranges::lower_bound(branches, branch, {}, &Branch::first);
+  return found != branches.end() && found->first == branch ? &*found : nullptr;
+}
+
+Result<std::vector<IndexPart>> IndexPart::Below(ByteView bytes) const {
+  std::vector<IndexPart> parts;
+  const auto add = [&](const Leaf& leaf, int its_level) {
+    const bool is_part = !leaf.is_zero() && (its_level != kRecipe || leaf.is_recipe);
+    // The blocks of an overlay are neighbours.
+    if (is_part && (parts.empty() || parts.back().hash != leaf.ref.hash)) parts.push_back({leaf.ref.hash, its_level});
+  };
+  if (level == kHead) {
+    const auto head = TRY(Decode<SnapshotHead>(bytes, "snapshot"));
+    add({head.tree}, kTopLevel);
+    for (const auto& [block, leaf] : head.recent) add(leaf, kRecipe);
+  } else if (level != kRecipe) {
+    const auto node = TRY(Decode<SnapshotTrees::Node>(bytes, "snapshot"));
+    for (const auto& [branch, leaf] : node.branches) add(leaf, level - 1);
+  }
+  return parts;
+}
+
+// Makes a tree from another and its changes, which come in order of their blocks. Only the nodes on the way to the
+// latest are held.
+class SnapshotTrees::Builder {
+ public:
+  Builder(Decoded<Node>& nodes, Ref tree) : nodes_(nodes), tree_(std::move(tree)) {}
+
+  Result<> Change(BlockIndex block, Leaf leaf) {
+    const auto shares_node = [&](int level) {
+      return (std::to_underlying(block) ^ std::to_underlying(last_)) >> (kBitsPerLevel * (level + 1)) == 0;
+    };
+    while (lowest_ < kTopLevel && !shares_node(lowest_)) TRY(Close());
+    last_ = block;
+    for (; lowest_ > 0; --lowest_) {
+      const Ref old = lowest_ > kTopLevel ? tree_ : open_[lowest_].old->At(BranchOf(block, lowest_)).ref;
+      open_[lowest_ - 1] = {.old = TRY(nodes_.Load(old))};
+    }
+    Set(0, std::move(leaf));
+    return {};
+  }
+
+  Result<Ref> Finish() && {
+    while (lowest_ <= kTopLevel) TRY(Close());
+    return std::move(tree_);
+  }
+
+ private:
+  struct Open {
+    std::shared_ptr<const Node> old;
+    std::size_t passed = 0;  // So many of its branches have been copied or replaced.
+    Node fresh;
+
+    void CopyBelow(unsigned branch) {
+      for (; passed < old->branches.size() && old->branches[passed].first < branch; ++passed) {
+        fresh.branches.push_back(old->branches[passed]);
+      }
+    }
+  };
+
+  void Set(int level, Leaf leaf) {
+    Open& open = open_[level];
+    const std::uint8_t branch = BranchOf(last_, level);
+    open.CopyBelow(branch);
+    if (open.old->Find(branch) != nullptr) ++open.passed;
+    if (!leaf.is_zero()) open.fresh.branches.emplace_back(branch, std::move(leaf));
+  }
+
+  Result<> Close() {
+    Open& open = open_[lowest_++];
+    open.CopyBelow(1U << kBitsPerLevel);
+    Ref made = open.fresh.branches.empty() ? Ref() : TRY(nodes_.Make(std::move(open.fresh)));
+    lowest_ > kTopLevel ? void(tree_ = std::move(made)) : Set(lowest_, {std::move(made)});
+    return {};
+  }
+
+  Decoded<Node>& nodes_;
+  Ref tree_;
+  std::array<Open, kTopLevel + 1> open_;  // By level, from `lowest_` up.
+  int lowest_ = kTopLevel + 1;
+  BlockIndex last_{};
+};
 
 template <class T>
 Result<std::shared_ptr<const T>> SnapshotTrees::Decoded<T>::Load(const Ref& ref) {
@@ -45,11 +138,10 @@ Result<Leaf> SnapshotTrees::Find(const Ref& snapshot, BlockIndex block) {
   if (!last_.head || last_.snapshot != snapshot.hash) last_ = {snapshot.hash, TRY(heads_.Load(snapshot))};
   if (const auto recent = last_.head->recent.find(block); recent != last_.head->recent.end()) return recent->second;
   if (const BlockIndex first = block - BranchOf(block, 0); !last_.node || last_.first != first) {
-    last_.node = TRY(nodes_.Load(TRY(BranchAt(last_.head->tree, block, 1)).ref));
+    last_.node = TRY(NodeAt(last_.head->tree, block, 0));
     last_.first = first;
   }
-  const auto leaf = last_.node->find(BranchOf(block, 0));
-  return leaf == last_.node->end() ? Leaf() : leaf->second;
+  return last_.node->At(BranchOf(block, 0));
 }
 
 Result<std::optional<Hash>> SnapshotTrees::NodeOf(const Ref& snapshot, BlockIndex begin, BlockIndex end) {
@@ -70,31 +162,53 @@ Result<> SnapshotTrees::PrefetchNodes(const Ref& snapshot, BlockIndex begin, Blo
 }
 
 Result<Leaf> SnapshotTrees::BranchAt(const Ref& tree, BlockIndex block, int last_level) {
-  Leaf leaf{tree};
-  for (int level = kTopLevel; level >= last_level && !leaf.is_zero(); --level) {
-    const std::shared_ptr<const Node> node = TRY(nodes_.Load(leaf.ref));
-    const auto branch = node->find(BranchOf(block, level));
-    leaf = branch == node->end() ? Leaf() : branch->second;
+  if (tree.hash.empty()) return Leaf();
+  return TRY(NodeAt(tree, block, last_level))->At(BranchOf(block, last_level));
+}
+
+Result<std::shared_ptr<const SnapshotTrees::Node>> SnapshotTrees::NodeAt(const Ref& tree, BlockIndex block, int level) {
+  std::shared_ptr<const Node> node = TRY(nodes_.Load(tree));
+  for (int above = kTopLevel; above > level; --above) {
+    const Node::Branch* branch = node->Find(BranchOf(block, above));
+    if (branch == nullptr) return nodes_.Load({});
+    node = TRY(LoadBelow(*node, *branch));
   }
-  return leaf;
+  return node;
+}
+
+Result<std::shared_ptr<const SnapshotTrees::Node>> SnapshotTrees::LoadBelow(const Node& node,
+                                                                            const Node::Branch& branch) {
+  const Ref& ref = branch.second.ref;
+  if (!nodes_.IsKept(ref) && !blobs_.IsAtHand(ref)) {
+    const std::size_t count = node.branches.size();
+    std::vector<Ref> missing = {ref};
+    for (std::size_t i = 1; i < count; ++i) {
+      const Ref& sibling = node.branches[(&branch - node.branches.data() + i) % count].second.ref;
+      if (!blobs_.IsAtHand(sibling)) missing.push_back(sibling);
+    }
+    missing.resize(std::min(missing.size(), 1 + kSiblingsAskedForEachAtHand * (count - missing.size())));
+    if (missing.size() > 1) blobs_.Prefetch(missing);
+  }
+  return nodes_.Load(ref);
 }
 
 Result<std::optional<BlockIndex>> SnapshotTrees::Next(const Ref& snapshot, BlockIndex block) {
   const auto head = TRY(heads_.Load(snapshot));
-  const std::optional<BlockIndex> next = TRY(NextUnder(head->tree, kTopLevel, BlockIndex{0}, block));
+  const std::shared_ptr<const Node> top = TRY(nodes_.Load(head->tree));
+  const std::optional<BlockIndex> next = TRY(NextUnder(*top, kTopLevel, BlockIndex{0}, block));
   const auto recent = head->recent.lower_bound(block);
   return recent != head->recent.end() && (!next || recent->first < *next) ? recent->first : next;
 }
 
-Result<std::optional<BlockIndex>> SnapshotTrees::NextUnder(const Ref& ref, int level, BlockIndex first,
+Result<std::optional<BlockIndex>> SnapshotTrees::NextUnder(const Node& node, int level, BlockIndex first,
                                                            BlockIndex block) {
   const std::uint32_t span = 1U << (kBitsPerLevel * level);
-  const std::shared_ptr<const Node> node = TRY(nodes_.Load(ref));
-  for (const auto& [branch, leaf] : *node) {
-    const BlockIndex begin = first + branch * span;
+  for (const Node::Branch& branch : node.branches) {
+    const BlockIndex begin = first + branch.first * span;
     if (begin + span <= block) continue;
     if (level == 0) return begin;
-    if (const std::optional<BlockIndex> next = TRY(NextUnder(leaf.ref, level - 1, begin, block))) return next;
+    const std::shared_ptr<const Node> below = TRY(LoadBelow(node, branch));
+    if (const std::optional<BlockIndex> next = TRY(NextUnder(*below, level - 1, begin, block))) return next;
   }
   return std::nullopt;
 }
@@ -115,7 +229,7 @@ Result<> SnapshotTrees::ListUnder(const Ref& ref, int level, BlockIndex first, R
                                   std::vector<BlockIndex>& blocks) {
   const std::uint32_t span = 1U << (kBitsPerLevel * level);
   const std::shared_ptr<const Node> node = TRY(nodes_.Load(ref));
-  for (const auto& [branch, leaf] : *node) {
+  for (const auto& [branch, leaf] : node->branches) {
     const BlockIndex begin = first + branch * span;
     if (begin >= range.end_block() || begin + span <= range.first_block()) continue;
     if (level == 0) {
@@ -155,9 +269,8 @@ Result<> SnapshotTrees::CompareUnder(const Ref& before, const Ref& after, int le
   nodes.push_back({before});
   const std::shared_ptr<const Node> old_node = TRY(nodes_.Load(before));
   const std::shared_ptr<const Node> new_node = TRY(nodes_.Load(after));
-  for (const auto& [branch, below] : *old_node) {
-    const auto other = new_node->find(branch);
-    TRY(CompareUnder(below.ref, other == new_node->end() ? Ref() : other->second.ref, level - 1,
+  for (const auto& [branch, below] : old_node->branches) {
+    TRY(CompareUnder(below.ref, new_node->At(branch).ref, level - 1,
                      first + (std::uint32_t{branch} << (kBitsPerLevel * level)), nodes, blocks));
   }
   return {};
@@ -178,40 +291,40 @@ Result<> SnapshotTrees::Walk(BlobSource& source, const Ref& snapshot, const Visi
 Result<> SnapshotTrees::WalkUnder(BlobSource& source, const Leaf& leaf, int level, const Visitor& visit) {
   if (leaf.is_zero() || !TRY(visit(leaf, level >= 0)) || level < 0) return {};
   const Node node = TRY(Decode<Node>(TRY(source.Get(leaf.ref)).bytes(), "snapshot"));
-  for (const auto& [branch, below] : node) TRY(WalkUnder(source, below, level - 1, visit));
+  for (const auto& [branch, below] : node.branches) TRY(WalkUnder(source, below, level - 1, visit));
   return {};
 }
 
-Result<Ref> SnapshotTrees::Update(const Ref& snapshot, const std::map<BlockIndex, Leaf>& changes) {
-  if (changes.empty()) return snapshot;
+Result<Ref> SnapshotTrees::Update(const Ref& snapshot, const std::map<BlockIndex, Leaf>& changes,
+                                  const StretchTable& stretches) {
+  if (changes.empty() && stretches.empty()) return snapshot;
   SnapshotHead head = *TRY(heads_.Load(snapshot));
-  const auto add_to_tree = [&](const std::map<BlockIndex, Leaf>& leaves) -> Result<> {
-    if (!leaves.empty()) head.tree = TRY(UpdateUnder(head.tree, kTopLevel, leaves.begin(), leaves.end()));
-    return {};
-  };
-  std::erase_if(head.recent, [&](const auto& entry) { return changes.contains(entry.first); });
-  if (head.recent.size() + changes.size() > kMostRecentBlocks) TRY(add_to_tree(std::exchange(head.recent, {})));
-  if (changes.size() > kMostRecentBlocks) {
-    TRY(add_to_tree(changes));
+  std::erase_if(head.recent, [&](const auto& entry) {
+    return changes.contains(entry.first) || stretches.HasAnyOf(entry.first, entry.first + 1);
+  });
+  const bool are_many = !stretches.empty() || changes.size() > kMostRecentBlocks;
+  if (are_many || head.recent.size() + changes.size() > kMostRecentBlocks) {
+    head.tree = TRY(AddToTree(head.tree, std::exchange(head.recent, {}), {}));
+  }
+  if (are_many) {
+    head.tree = TRY(AddToTree(head.tree, changes, stretches));
   } else {
     head.recent.insert(changes.begin(), changes.end());
   }
   return heads_.Make(std::move(head));
 }
 
-Result<Ref> SnapshotTrees::UpdateUnder(const Ref& ref, int level, Change first, Change last) {
-  Node node = *TRY(nodes_.Load(ref));
-  while (first != last) {
-    const std::uint8_t branch = BranchOf(first->first, level);
-    const auto next =
-        std::find_if(first, last, [&](const auto& change) { return BranchOf(change.first, level) != branch; });
-    Leaf& leaf = node[branch];
-    leaf = level == 0 ? first->second : Leaf{TRY(UpdateUnder(leaf.ref, level - 1, first, next))};
-    if (leaf.is_zero()) node.erase(branch);
-    first = next;
-  }
-  if (node.empty()) return Ref();
-  return nodes_.Make(std::move(node));
+Result<Ref> SnapshotTrees::AddToTree(const Ref& tree, const std::map<BlockIndex, Leaf>& changes,
+                                     const StretchTable& stretches) {
+  Builder builder(nodes_, tree);
+  auto next = changes.begin();
+  TRY(stretches.ForEachBlock([&](BlockIndex block, const Hash& hash, const TaskId& origin) -> Result<> {
+    for (; next != changes.end() && next->first < block; ++next) TRY(builder.Change(next->first, next->second));
+    if (next != changes.end() && next->first == block) return {};
+    return builder.Change(block, {{hash, origin}});
+  }));
+  for (; next != changes.end(); ++next) TRY(builder.Change(next->first, next->second));
+  return std::move(builder).Finish();
 }
 
 }  // namespace tine

@@ -12,6 +12,7 @@
 
 #include "data/workspace/edit.h"
 #include "data/workspace/section.h"
+#include "data/workspace/stretches.h"
 
 namespace tine {
 
@@ -47,6 +48,18 @@ struct SnapshotHead {
   TINE_FIELDS(tree, recent)
 };
 
+// A blob of a snapshot's *index*, which is all that a reader needs in order to know which data to ask for.
+struct IndexPart {
+  static constexpr int kHead = 5;
+  static constexpr int kRecipe = -1;
+
+  Hash hash;
+  int level = kHead;  // Between those two, that of a node.
+
+  // The parts that it names, given its bytes.
+  Result<std::vector<IndexPart>> Below(ByteView bytes) const;
+};
+
 // Reads and writes snapshots, remembering a bounded number of their nodes. Not thread-safe.
 class SnapshotTrees {
  public:
@@ -66,8 +79,10 @@ class SnapshotTrees {
   Result<std::optional<BlockIndex>> Next(const Ref& snapshot, BlockIndex block);
   // The blocks of `range` that are not zero, in order.
   Result<std::vector<BlockIndex>> List(const Ref& snapshot, Range range);
-  // A new snapshot, at a cost that depends only on the changes.
-  Result<Ref> Update(const Ref& snapshot, const std::map<BlockIndex, Leaf>& changes);
+  // A new snapshot, at a cost that depends only on the changes. They hide the stretches, of which there may be
+  // some only if the two have over 32 blocks between them.
+  Result<Ref> Update(const Ref& snapshot, const std::map<BlockIndex, Leaf>& changes,
+                     const StretchTable& stretches = {});
 
   // Calls `visit` for each node of `before` that `after` does not have in the same place. And likewise for each block,
   // with the leaves that each has for it, hidden or not.
@@ -82,8 +97,19 @@ class SnapshotTrees {
   static Result<> Walk(BlobSource& source, const Ref& snapshot, const Visitor& visit);
 
  private:
-  using Node = std::map<std::uint8_t, Leaf>;  // Above the lowest level, a Leaf's Ref is a node.
-  using Change = std::map<BlockIndex, Leaf>::const_iterator;
+  friend IndexPart;
+  class Builder;
+
+  struct Node {
+    using Branch = std::pair<std::uint8_t, Leaf>;  // Above the lowest level, a Leaf's Ref is a node.
+
+    std::vector<Branch> branches;  // In order.
+    TINE_FIELDS(branches)
+    bool Valid() const;
+    // Null if it is zero.
+    const Branch* Find(std::uint8_t branch) const;
+    Leaf At(std::uint8_t branch) const { return Find(branch) != nullptr ? Find(branch)->second : Leaf(); }
+  };
 
   // Blobs of one kind, of which the latest are kept decoded. A Ref with no hash gives the empty one.
   template <class T>
@@ -92,6 +118,7 @@ class SnapshotTrees {
     Decoded(TaskBlobs& blobs, std::size_t most_kept) : blobs_(blobs), most_kept_(most_kept) {}
     Result<std::shared_ptr<const T>> Load(const Ref& ref);
     Result<Ref> Make(T value);
+    bool IsKept(const Ref& ref) const { return kept_.contains(ref.hash); }
 
    private:
     std::shared_ptr<const T> Keep(const Hash& hash, T value);
@@ -101,14 +128,18 @@ class SnapshotTrees {
     std::unordered_map<Hash, std::shared_ptr<const T>> kept_;
   };
 
-  Result<std::optional<BlockIndex>> NextUnder(const Ref& ref, int level, BlockIndex first, BlockIndex block);
+  // The node at that level on the way to a block.
+  Result<std::shared_ptr<const Node>> NodeAt(const Ref& tree, BlockIndex block, int level);
+  // If it has to be fetched, some of its siblings are asked for with it.
+  Result<std::shared_ptr<const Node>> LoadBelow(const Node& node, const Node::Branch& branch);
+  Result<std::optional<BlockIndex>> NextUnder(const Node& node, int level, BlockIndex first, BlockIndex block);
   Result<> ListUnder(const Ref& ref, int level, BlockIndex first, Range range, std::vector<BlockIndex>& blocks);
   // Adds the nodes and blocks under `before` that differ from those under `after`.
   Result<> CompareUnder(const Ref& before, const Ref& after, int level, BlockIndex first, std::vector<Leaf>& nodes,
                         std::set<BlockIndex>& blocks);
   Result<std::array<Leaf, 2>> BothLeaves(const SnapshotHead& head, BlockIndex block);
   static Result<> WalkUnder(BlobSource& source, const Leaf& leaf, int level, const Visitor& visit);
-  Result<Ref> UpdateUnder(const Ref& ref, int level, Change first, Change last);
+  Result<Ref> AddToTree(const Ref& tree, const std::map<BlockIndex, Leaf>& changes, const StretchTable& stretches);
 
   TaskBlobs& blobs_;
   Decoded<SnapshotHead> heads_{blobs_, 4};

@@ -4,8 +4,25 @@
 
 namespace tine {
 
-bool StagedEdits::Overlaps(const Edit& edit) const {
-  return written_.Overlap(edit.block, edit.mask, Moment{0}) != nullptr;
+bool StagedEdits::Overlaps(std::span<const Edit> edits) const {
+  for (std::span<const Edit> some; !edits.empty(); edits = edits.subspan(some.size())) {
+    some = FirstStretchOrEdit(edits);
+    const Edit& first = some.front();
+    if (some.size() > 1 ? written_.Touches(first.block, EditStretch{some}.end(), Moment{0})
+                        : written_.Overlap(first.block, first.mask, Moment{0}) != nullptr) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<> StagedEdits::Add(std::span<const Edit> edits) {
+  const auto add_stretch = [&](const EditStretch& stretch) -> Result<> {
+    written_.AddWhole(stretch.begin(), stretch.end(), {Moment{1}});
+    stretches_.push_back(stretch);
+    return {};
+  };
+  return ForEachStretchOrEdit(edits, add_stretch, [&](const Edit& edit) { return Add(edit); });
 }
 
 Result<> StagedEdits::Add(const Edit& edit) {
@@ -26,6 +43,10 @@ Result<> StagedEdits::Apply() {
   for (const BlockIndex block : left) {
     TRY(MakeRoom());
     for (const Edit* edit : To(block)) TRY(workspace_.ApplyBesidePatches(*edit));
+  }
+  for (const EditStretch& stretch : stretches_) {
+    TRY(MakeRoom());
+    TRY(workspace_.ApplyBesidePatches(stretch));
   }
   return {};
 }

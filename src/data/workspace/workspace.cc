@@ -55,10 +55,15 @@ bool FillsItsLinesWell(const Bitmap& bytes) {
 
 }  // namespace
 
+Result<Leaf> Workspace::UneditedLeaf(BlockIndex block) const {
+  if (std::optional<Ref> ref = stretches_.Find(block)) return Leaf{*std::move(ref)};
+  return trees_.Find(snapshot_, block);
+}
+
 Result<std::optional<Leaf>> Workspace::LeafOf(BlockIndex block) const {
   if (PendingIn(block) != nullptr) return std::nullopt;
   const auto found = edited_.find(block);
-  if (found == edited_.end()) return TRY(trees_.Find(snapshot_, block));
+  if (found == edited_.end()) return TRY(UneditedLeaf(block));
   const Recipe& recipe = found->second.recipe;
   return recipe.edits.empty() ? std::optional(recipe.base) : std::nullopt;
 }
@@ -68,6 +73,7 @@ Result<std::optional<BlockIndex>> Workspace::NextInUse(BlockIndex block) const {
     std::optional<BlockIndex> next = TRY(trees_.Next(snapshot_, block));
     const auto edited = edited_.lower_bound(block);
     if (edited != edited_.end() && (!next || edited->first < *next)) next = edited->first;
+    if (const auto stretched = stretches_.Next(block); stretched && (!next || *stretched < *next)) next = stretched;
     if (!next || TRY(LeafOf(*next)) != Leaf()) return next;
     block = *next;
   }
@@ -75,23 +81,26 @@ Result<std::optional<BlockIndex>> Workspace::NextInUse(BlockIndex block) const {
 
 std::vector<Ref> Workspace::IngredientsIfEdited(BlockIndex block) const {
   const auto found = edited_.find(block);
-  return found == edited_.end() ? std::vector<Ref>() : found->second.recipe.Ingredients();
+  if (found != edited_.end()) return found->second.recipe.Ingredients();
+  const std::optional<Ref> ref = stretches_.Find(block);
+  return ref ? std::vector{*ref} : std::vector<Ref>();
 }
 
 Result<std::optional<Hash>> Workspace::StampOf(BlockIndex begin, BlockIndex end) const {
   if (!pending_.empty() || edited_.lower_bound(begin) != edited_.lower_bound(end)) return std::nullopt;
+  if (stretches_.HasAnyOf(begin, end)) return std::nullopt;
   return trees_.NodeOf(snapshot_, begin, end);
 }
 
 Result<Recipe> Workspace::RecipeOf(BlockIndex block) const {
   if (const auto found = edited_.find(block); found != edited_.end()) return found->second.recipe;
-  return ReadRecipe(blobs_, TRY(trees_.Find(snapshot_, block)));
+  return ReadRecipe(blobs_, TRY(UneditedLeaf(block)));
 }
 
 Result<> Workspace::Read(BlockIndex block, Block& out) const {
   if (const auto found = edited_.find(block); found != edited_.end()) {
     TRY(Read(found->second, out));
-  } else if (const Leaf leaf = TRY(trees_.Find(snapshot_, block)); !blobs_.CopyIfMerged(leaf, out)) {
+  } else if (const Leaf leaf = TRY(UneditedLeaf(block)); !blobs_.CopyIfMerged(leaf, out)) {
     TRY(TRY(ReadRecipe(blobs_, leaf)).Materialize(blobs_, out));
   }
   const PendingPatches* pending = PendingIn(block);
@@ -233,7 +242,9 @@ Result<Workspace::Edited*> Workspace::Append(Edit edit) {
   auto found = edited_.find(block);
   if (found == edited_.end()) {
     Recipe recipe = edit.mask.full() ? Recipe() : TRY(RecipeOf(block));
-    const std::size_t size_bytes = SizeOf(recipe);
+    // A block of a stretch counts as it would have if it had come by itself, since this decides what blobs are made.
+    const std::optional<Ref> whole = stretches_.Find(block);
+    const std::size_t size_bytes = whole ? SizeOf(Edit{block, Mask::Full(), {*whole}}) : SizeOf(recipe);
     found = edited_.emplace(block, Edited{std::move(recipe), size_bytes}).first;
   }
   found->second.size_bytes += SizeOf(edit);
@@ -258,6 +269,18 @@ Result<> Workspace::ApplyBesidePatches(Edit edit) {
   return {};
 }
 
+Result<> Workspace::ApplyBesidePatches(const EditStretch& stretch) {
+  // Wear is watched only in a snapshot of few blocks, and so never in one with a stretch.
+  const bool are_many = !stretches_.empty() || edited_.size() + stretch.edits.size() > kMostBlocksWatchedForWear;
+  if (are_many && edited_.lower_bound(stretch.begin()) == edited_.lower_bound(stretch.end()) &&
+      !stretches_.HasAnyOf(stretch.begin(), stretch.end())) {
+    stretches_.Add(stretch);
+    return {};
+  }
+  for (const Edit& edit : stretch.edits) TRY(ApplyBesidePatches(edit));
+  return {};
+}
+
 Result<bool> Workspace::ApplyIfShort(Edit edit) {
   const BlockIndex block = edit.block;
   if (TRY(Append(std::move(edit)))->size_bytes <= kMostRecipeBytes) return true;
@@ -266,11 +289,18 @@ Result<bool> Workspace::ApplyIfShort(Edit edit) {
 }
 
 std::vector<BlockIndex> Workspace::Graft(Workspace& branch) {
+  CHECK(branch.stretches_.empty());
+  std::vector<BlockIndex> shared;
+  stretches_.ForEach([&](BlockIndex begin, BlockIndex end) {
+    for (auto at = branch.edited_.lower_bound(begin); at != branch.edited_.end() && at->first < end;) {
+      shared.push_back(at->first);
+      at = branch.edited_.erase(at);
+    }
+  });
   // The smaller goes into the larger, which keeps its own version of a block that both have.
   const bool swapped = edited_.size() < branch.edited_.size();
   if (swapped) edited_.swap(branch.edited_);
   edited_.merge(branch.edited_);
-  std::vector<BlockIndex> shared;
   for (auto& [block, edited] : branch.edited_) {
     if (swapped) edited_.at(block) = std::move(edited);
     shared.push_back(block);
@@ -286,6 +316,10 @@ Result<std::vector<BlockIndex>> Workspace::Zero(Range range) {
   }
   for (const SectionIndex section : sections) TRY(Seal({&section, 1}));
   for (const BlockIndex block : TRY(trees_.List(snapshot_, range))) edited_.try_emplace(block);
+  for (auto block = stretches_.Next(range.first_block()); block && *block < range.end_block();) {
+    edited_.try_emplace(*block);
+    block = stretches_.Next(*block + 1);
+  }
   std::vector<BlockIndex> blocks;
   for (auto at = edited_.lower_bound(range.first_block()); at != edited_.end() && at->first < range.end_block(); ++at) {
     at->second = {};
@@ -298,14 +332,16 @@ Result<Ref> Workspace::TakeSnapshot() {
   TRY(SealPatches());
   std::map<BlockIndex, Leaf> leaves;
   Wear wear;
+  const bool are_few = stretches_.empty() && edited_.size() <= kMostBlocksWatchedForWear;
   for (auto& [block, edited] : edited_) {
     Recipe& recipe = edited.recipe;
     edited.edits_read = 0;
     TRY(Shorten(block, recipe));
-    if (edited_.size() <= kMostBlocksWatchedForWear && IsWorn(block, recipe, wear)) TRY(Flatten(block, recipe));
+    if (are_few && IsWorn(block, recipe, wear)) TRY(Flatten(block, recipe));
     leaves.emplace_hint(leaves.end(), block, TRY(LeafFor(recipe, blobs_)));
   }
-  snapshot_ = TRY(trees_.Update(snapshot_, leaves));
+  snapshot_ = TRY(trees_.Update(snapshot_, leaves, stretches_));
+  stretches_ = {};
   edited_.clear();
   reads_kept_ = 0;
   wear_ = std::move(wear);

@@ -7,6 +7,7 @@
 #include "data/workspace/overlay.h"
 #include "data/workspace/recipe.h"
 #include "data/workspace/snapshot.h"
+#include "data/workspace/stretches.h"
 
 namespace tine {
 
@@ -43,6 +44,7 @@ class Workspace {
   Result<> Apply(Edit edit);
   // The same for one that shares no byte with a pending patch, which can then stay pending.
   Result<> ApplyBesidePatches(Edit edit);
+  Result<> ApplyBesidePatches(const EditStretch& stretch);
   // Patches are pending until SealPatches, a snapshot, or Apply or Zero on one of their blocks. Those that are applied
   // between two snapshots must share no byte, as is so for whatever a task merges between two forks.
   Result<> Apply(const Patch& patch);
@@ -52,7 +54,7 @@ class Workspace {
   // all the block's edits instead, and returns false.
   Result<bool> ApplyIfShort(Edit edit);
   // Moves in the blocks that only `branch` has edited, and returns those that both have. No snapshot may have been
-  // taken of either since the Branch.
+  // taken of either since the Branch, and `branch` given no stretch.
   std::vector<BlockIndex> Graft(Workspace& branch);
   // Zeroes whole blocks. Returns those that may not have been zero.
   Result<std::vector<BlockIndex>> Zero(Range range);
@@ -79,6 +81,8 @@ class Workspace {
   bool RestoreRest(CheckpointReader& /*reader*/) const {
     return edited_.lower_bound(BlockOf(abi::kMemoryLimit)) == edited_.end();
   }
+  // What the block is, if it is not in `edited_`.
+  Result<Leaf> UneditedLeaf(BlockIndex block) const;
   Result<> Read(const Edited& edited, Block& out) const;
   const PendingPatches* PendingIn(BlockIndex block) const;
   Result<> Seal(std::span<const SectionIndex> sections);
@@ -95,12 +99,13 @@ class Workspace {
   SnapshotTrees& trees_;
   TaskBlobs& blobs_;
   Ref snapshot_;
-  std::map<BlockIndex, Edited> edited_;
+  StretchTable stretches_;                                    // They lie over the snapshot.
+  std::map<BlockIndex, Edited> edited_;                       // These hide both.
   std::unordered_map<SectionIndex, PendingPatches> pending_;  // They lie over `edited_`.
   PendingPatches::LastList last_list_;
   Wear wear_;                           // Of the blocks that the last snapshot changed, if they were few.
   mutable std::size_t reads_kept_ = 0;  // Since the last snapshot. See Edited::last_read.
-  TINE_CHECKPOINTED((edited_), (trees_, blobs_, snapshot_, pending_, last_list_, wear_, reads_kept_))
+  TINE_CHECKPOINTED((edited_), (trees_, blobs_, snapshot_, stretches_, pending_, last_list_, wear_, reads_kept_))
 };
 
 }  // namespace tine

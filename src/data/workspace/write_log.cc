@@ -12,26 +12,39 @@ constexpr std::size_t kMostWritesWithoutUnion = 16;
 
 void WriteLog::Add(BlockIndex block, const Mask& mask, const Stamp& stamp) {
   if (mask.empty()) return;
-  if (mask.full()) return AddWhole(block, stamp);
+  if (mask.full()) return AddWhole(block, block + 1, stamp);
   BlockLog& log = blocks_[block];
   if (log.writes.size() >= kMostWritesWithoutUnion && log.writes.size() == log.writes.capacity()) Compact(log);
   if (log.all) mask.AddTo(*log.all);
   log.writes.push_back({stamp, mask});
 }
 
-void WriteLog::AddWhole(BlockIndex block, const Stamp& stamp) {
-  blocks_.erase(block);
-  auto after = runs_.upper_bound(block);
+void WriteLog::AddWhole(BlockIndex begin, BlockIndex end, const Stamp& stamp) {
+  blocks_.erase(blocks_.lower_bound(begin), blocks_.lower_bound(end));
+  auto after = runs_.lower_bound(end);
+  if (after != runs_.begin() && std::prev(after)->second.end > end) {
+    after = runs_.emplace_hint(after, end, std::prev(after)->second);
+  }
+  while (after != runs_.begin() && std::prev(after)->first >= begin) runs_.erase(std::prev(after));
   if (after != runs_.begin()) {
-    auto& [begin, run] = *std::prev(after);
-    if (run.end == block && run.stamp.moment == stamp.moment) {
-      ++run.end;
+    Run& before = std::prev(after)->second;
+    before.end = std::min(before.end, begin);
+    if (before.end == begin && before.stamp.moment == stamp.moment) {
+      before.end = end;
       return;
     }
-    if (block + 1 < run.end) after = runs_.emplace_hint(after, block + 1, run);
-    run.end = std::min(run.end, block);
   }
-  runs_.insert_or_assign(after, block, Run{block + 1, stamp});
+  runs_.emplace_hint(after, begin, Run{end, stamp});
+}
+
+bool WriteLog::Touches(BlockIndex begin, BlockIndex end, Moment since) const {
+  for (auto at = blocks_.lower_bound(begin); at != blocks_.end() && at->first < end; ++at) {
+    if (at->second.writes.back().stamp.moment > since) return true;
+  }
+  for (auto at = runs_.lower_bound(end); at != runs_.begin() && (--at)->second.end > begin;) {
+    if (at->second.stamp.moment > since) return true;
+  }
+  return false;
 }
 
 void WriteLog::Compact(BlockLog& log) {

@@ -23,10 +23,14 @@ class WriteLog {
 
   // Moments must not go backwards.
   void Add(BlockIndex block, const Mask& mask, const Stamp& stamp);
+  // For all of the blocks from `begin` up to `end`.
+  void AddWhole(BlockIndex begin, BlockIndex end, const Stamp& stamp);
   void ForgetBefore(Moment moment);
 
   // The bytes of `mask` that were written after `since`; null if there are none.
   std::unique_ptr<Bitmap> Overlap(BlockIndex block, const Mask& mask, Moment since) const;
+  // Whether any of those blocks was written after `since`.
+  bool Touches(BlockIndex begin, BlockIndex end, Moment since) const;
   const Stamp* LastWrite(Address address, Moment since) const;
   // At least the blocks of that section that were written after `since`.
   Blocks BlocksWritten(SectionIndex section, Moment since) const;
@@ -48,7 +52,6 @@ class WriteLog {
     Stamp stamp;
   };
 
-  void AddWhole(BlockIndex block, const Stamp& stamp);
   // Leaves out the writes whose bytes have all been written again. No answer depends on those.
   static void Compact(BlockLog& log);
   const Stamp* LastWhole(BlockIndex block, Moment since) const;

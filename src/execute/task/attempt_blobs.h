@@ -27,6 +27,7 @@ class AttemptBlobs : public TaskBlobs {
   }
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
+  bool IsAtHand(const Ref& ref) const override { return cache_.Contains(ref.hash); }
   Result<> ReadBase(const Leaf& base, Block& out) override;
   bool CopyIfMerged(const Leaf& leaf, Block& out) override;
   Result<std::vector<std::optional<Ref>>> FlattenMerged(std::span<const BlockIndex> blocks,

@@ -436,7 +436,14 @@ Result<> Pager::Show(const Edit& edit) {
   return {};
 }
 
+void Pager::Show(const EditStretch& stretch) {
+  prefetcher_.Forget();
+  readable_.Remove(stretch.range());
+  for (const BlockIndex block : KeysIn(writable_.entries(), stretch.range())) writable_.Remove(block);
+}
+
 Result<> Pager::Show(const StagedEdits& edits) {
+  for (const EditStretch& stretch : edits.stretches()) Show(stretch);
   prefetcher_.Forget();
   if (edits.blocks().size() < readable_.bytes() / kBlockBytes) {
     for (const BlockIndex block : edits.blocks()) {

@@ -64,6 +64,7 @@ class Pager final : private Prefetcher::Window {
   // Between Seal and the task's next instruction: this edit is being made to the workspace.
   Result<> Show(const Edit& edit);
   // The same for all of these, at a cost that goes by the size of the window if that is less.
+  void Show(const EditStretch& stretch);
   Result<> Show(const StagedEdits& edits);
   // After Seal, for a task that may wait: it keeps its window only if the node can spare that.
   void Park();

@@ -1,7 +1,5 @@
 #include "execute/task/staged_joins.h"
 
-#include <algorithm>
-
 namespace tine {
 namespace {
 
@@ -31,24 +29,20 @@ bool StagedJoins::Add(std::span<const std::shared_ptr<const TaskResult>> results
     hashes_.push_back(HashOfJoin(child, /*conflicted=*/false, *result));
     files_.Join(result->files);
     // An error belongs to this child's turn, which may never come.
-    if (!std::ranges::all_of(result->edits, [&](const Edit& edit) { return edits_.Add(edit).has_value(); })) {
-      return false;
-    }
+    if (!edits_.Add(result->edits)) return false;
   }
   return true;
 }
 
 bool StagedJoins::MayClashWith(const TaskId& child, const TaskResult& result) {
-  return !result.patches.empty() || !result.frees.empty() ||
-         std::ranges::any_of(result.edits, [&](const Edit& edit) { return edits_.Overlaps(edit); }) ||
+  return !result.patches.empty() || !result.frees.empty() || edits_.Overlaps(result.edits) ||
          MayHaveRivalIn(files_, child, result);
 }
 
 bool StagedJoins::Admits(const TaskId& child, const TaskResult& result) {
   const bool is_plain = result.outcome == Outcome::kOk || (result.outcome == Outcome::kFailed && result.edits.empty());
-  const auto may_clash = [&](const Edit& edit) { return parent_.history.MayClash(parent_.point, edit); };
   return is_plain && result.told_ends.empty() && result.first_makers.empty() && result.picks.ranges.empty() &&
-         !MayClashWith(child, result) && std::ranges::none_of(result.edits, may_clash) &&
+         !MayClashWith(child, result) && !parent_.history.MayClash(parent_.point, result.edits) &&
          !MayHaveRivalIn(parent_.files, child, result);
 }
 

@@ -81,15 +81,23 @@ Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result, std::s
     });
     TRY(workspace_.Apply(patch));
   }
-  for (const Edit& edit : result.edits) {
+  NoteMerged(child, result, /*ends_fork=*/false);
+  const auto merge_edit = [&](const Edit& edit) -> Result<> {
     TRY(MakeRoom());
-    history_.Merged(child, edit);
-    if (writes_) writes_->Merged(edit, result.net_changes);
     TRY(pager_.Show(edit));
     // It has no conflict with another child's patches, but may lie over this child's own.
-    TRY(patched.contains(edit.block) ? workspace_.Apply(edit) : workspace_.ApplyBesidePatches(edit));
-  }
-  return {};
+    return patched.contains(edit.block) ? workspace_.Apply(edit) : workspace_.ApplyBesidePatches(edit);
+  };
+  const auto merge_stretch = [&](const EditStretch& stretch) -> Result<> {
+    if (patched.lower_bound(stretch.begin()) != patched.lower_bound(stretch.end())) {
+      for (const Edit& edit : stretch.edits) TRY(merge_edit(edit));
+      return {};
+    }
+    TRY(MakeRoom());
+    pager_.Show(stretch);
+    return workspace_.ApplyBesidePatches(stretch);
+  };
+  return ForEachStretchOrEdit(result.edits, merge_stretch, merge_edit);
 }
 
 Result<std::vector<BlockIndex>> TaskMemory::ShowPatches() {
@@ -116,9 +124,7 @@ Result<> TaskMemory::Merge(StagedEdits& edits) {
 }
 
 void TaskMemory::NoteMerged(const TaskId& child, const TaskResult& result, bool ends_fork) {
-  if (!ends_fork || history_.open_forks() > 1) {
-    for (const Edit& edit : result.edits) history_.Merged(child, edit);
-  }
+  if (!ends_fork || history_.open_forks() > 1) history_.MergedAll(child, result.edits);
   if (!writes_) return;
   for (const Edit& edit : result.edits) writes_->Merged(edit, result.net_changes);
 }
