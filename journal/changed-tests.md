@@ -8,6 +8,8 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 
 | Change | Verdict |
 |---|---|
+| `CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain` now reads its copies ([spilling.md](spilling.md)) | It only put them. A copy that was dropped unread was fetched too soon, and is no sign of a table. Its demands are the same |
+| `BulkDataStaysAndAWiderForkEarnsMoreOfTheRest`, and `OnlyTheLatestHeadsAreRemembered...` ([the-index.md](the-index.md)) | The bounds of the first are the same, but a fork now sends all of its small blobs or none. The second has ten times the heads, since the bound is now in bytes |
 | In `ANewLossOvertakesABacklog` each run of the backlog has a file of its own, where all shared one ([NOA1](bugs/NOA1-repair-falls-behind.md)) | Its demands are the same. Runs that only follow a shared file no longer fill a holder's four messages, which the test needs before the loss |
 | `test_a_program_cannot_take_memory_between_two_looks` stops the node while the program takes memory ([K35](bugs/K35-taken-over-monitor.md)) | Stricter: the same bound and the same 125 MiB, but the node can no longer win a race, so it shows its bug every time. |
 | `test_max_ticks_stops_a_loop_in_a_file_of_assembly` has moved to `test_assembly_files.py`, and its `--timeout` is 60 s, not 5 ([H10](bugs/H10-hangs-past-max-ticks.md)) | As strict: the loop never ends, so any timeout fails it. The old test, with a prebuilt object, is still expected to fail. |

@@ -1,0 +1,1 @@
+# Spilling only what does not fit
