@@ -209,6 +209,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Measurements of 0.7.0, in turn with earlier releases](measurements-of-0.7.0.md)
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
 - [Separate machines, again: two processors, 200 GB, and 1,000 nodes under faults](farm-again.md)
+- [The control of 1,000 nodes](control-at-scale.md)
 - [Where the time goes: the night on 80 machines, and the job of 200 GB](where-the-time-goes.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
 - [The whole night](whole-night.md)

@@ -1120,3 +1120,11 @@ A second reader read each change to a test, harness or simulator check of f1de08
 After that reading, `test_a_night_is_listed_cancelled_waited_for_and_exported_as_one` was made to leave each run's receipt out of its comparison. A night's folders had none in 0.7.0, and a receipt has its folder's inode. And `test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it` failed once in its set-up, since a node writes a tombstone twice, as it did in 0.7.0. It now tries until its folder is in place. A second reader found both old tests wrong, and both new ones as strict.
 
 An independent tester of the last 30 fixes before 56e2a1e5 was their second reader. It found that 54111758 had weakened a fault test: `test_a_verified_run_that_loses_its_lead_keeps_its_running_tests` (L3764) went from three rounds with restarts to one round without. The old shape passed nine rounds of nine, and is restored. The other tests that those fixes changed, which it skimmed, are as strict.
+
+## The control of 1,000 nodes
+
+| Change | Verdict |
+|---|---|
+| `test_runs_are_listed_while_a_rack_is_silent` gave way to `test_a_listing_visits_none_of_the_many_runs_whose_leads_are_silent` and `Overload.ARackThatFallsSilent...` | It needed 1,000 nodes, had never been run on them, and had no running jobs, which are the cause. The new ones fail without the fix, and run in CI |
+| `test_a_first_start_costs_etcd_little_for_each_node` is gone | It only ran a disabled unit test, which now runs as it is |
+| `test_an_upgrade_is_not_finished_while_a_transient_node_runs_the_earlier_release` is no longer expected to fail | It now also demands the exit code and the reason |

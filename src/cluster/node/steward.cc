@@ -36,7 +36,7 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
   std::optional<Result<Census>> census;
   const std::vector<StoredEntry> unsettled = TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled));
   reminders_.TellFormerLeads(shards, unsettled);
-  std::vector<RunId> leaderless;
+  std::map<RunId, Member> leaderless;
   for (const StoredEntry& stored : unsettled) {
     if (catalog_.census.IsInDoubt(stored.entry)) {
       if (!census) census = catalog_.census.ReadComplete();
@@ -44,12 +44,12 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
       continue;
     }
     if (NeedsAnotherLead(stored.entry, view, WallClock())) {
-      leaderless.push_back(stored.entry.id);
+      leaderless[stored.entry.id] = stored.entry.lead;
       continue;
     }
     reminders_.RemindIfDue(stored);
   }
-  return Reassign(leaderless, view);
+  return Reassign(std::move(leaderless), view);
 }
 
 Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
@@ -97,28 +97,31 @@ Result<> Steward::ForgetProofsOfEarlierEras(std::span<const unsigned> shards) {
 }
 
 // Many in each write, since after a power cut they are all due, and etcd is at its slowest.
-Result<> Steward::Reassign(std::span<const RunId> runs, const ClusterView& view) {
+Result<> Steward::Reassign(std::map<RunId, Member> leads, const ClusterView& view) {
   constexpr std::size_t kRunsAtOnce = 32;
-  while (!runs.empty()) {
-    const std::span<const RunId> some = runs.first(std::min(runs.size(), kRunsAtOnce));
-    runs = runs.subspan(some.size());
-    std::map<RunId, NodeId> earlier;
+  while (!leads.empty()) {
+    std::map<RunId, Member> earlier;
+    std::vector<RunId> runs;
+    while (!leads.empty() && runs.size() < kRunsAtOnce) {
+      runs.push_back(earlier.insert(leads.extract(leads.begin())).position->first);
+    }
     const auto give_lead = [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
       RunEntry entry = read.entry;
-      earlier.erase(entry.id);
-      if (read.revision == 0 || catalog_.census.IsInDoubt(entry) || !NeedsAnotherLead(entry, view, WallClock())) {
+      const Member lead = earlier.at(entry.id);
+      if (read.revision == 0 || entry.lead != lead || catalog_.census.IsInDoubt(entry) ||
+          !NeedsAnotherLead(entry, view, WallClock())) {
         return std::nullopt;
       }
-      const NodeId lead = earlier[entry.id] = entry.lead.node;
       // A node that is back keeps its runs: if it was only cut off, it may still be computing them.
-      const bool is_back = view.live.contains(lead) && !view.IsLive(entry.lead);
-      entry.lead = is_back ? Member{lead, view.live.at(lead)} : *PickOne(view, KeyOf(entry.id));
+      const bool is_back = view.live.contains(lead.node) && !view.IsLive(lead);
+      entry.lead = is_back ? Member{lead.node, view.live.at(lead.node)} : *PickOne(view, KeyOf(entry.id));
       ++entry.version;
       return entry;
     };
-    TRY(catalog_.table.UpdateAll({some.begin(), some.end()}, give_lead));
-    for (const StoredEntry& after : TRY(catalog_.table.Read(some))) {
-      if (const auto found = earlier.find(after.entry.id); found != earlier.end()) Announce(after, found->second);
+    TRY(catalog_.table.UpdateAll(runs, give_lead));
+    for (const StoredEntry& after : TRY(catalog_.table.Read(runs))) {
+      const Member lead = earlier.at(after.entry.id);
+      if (after.revision != 0 && after.entry.lead != lead) Announce(after, lead.node);
     }
   }
   return {};

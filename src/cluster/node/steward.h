@@ -22,7 +22,8 @@ class Steward {
   Result<> Tend(std::span<const unsigned> shards, const ClusterView& view);
   Result<> Resolve(const StoredEntry& stored, const Census& census);
   Result<> ForgetProofsOfEarlierEras(std::span<const unsigned> shards);
-  Result<> Reassign(std::span<const RunId> runs, const ClusterView& view);
+  // Those that still have these leads.
+  Result<> Reassign(std::map<RunId, Member> leads, const ClusterView& view);
   void Announce(const StoredEntry& reassigned, NodeId earlier);
   Result<> SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop);
 
