@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/node/succession.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -13,6 +14,14 @@ constexpr auto kRoundInterval = 2s;
 constexpr std::chrono::seconds kLongestSweepInterval = 1min;
 constexpr auto kRetryInterval = 400ms;
 constexpr auto kLeastPause = 100ms;
+
+// A run that only waits has no worker to miss its lead. In a large cluster the lease is long, and etcd begins it afresh
+// with each new leader of its own.
+void DoubtIfLeaseIsLong(Peers& peers, const RunEntry& entry) {
+  constexpr auto kLongLease = 10s;
+  if (peers.health().lease() < kLongLease || peers.health().SuspectsOverload()) return;
+  Succession::Raise(peers, {.run = entry.id, .epoch = entry.epoch, .lead = entry.lead.node});
+}
 
 }  // namespace
 
@@ -48,6 +57,7 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
       continue;
     }
     reminders_.RemindIfDue(stored);
+    if (view.silent.contains(stored.entry.lead.node)) DoubtIfLeaseIsLong(catalog_.peers, stored.entry);
   }
   return Reassign(std::move(leaderless), view);
 }
