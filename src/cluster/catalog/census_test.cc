@@ -43,6 +43,51 @@ TEST(Census, ANodeThatIsEmptiedAndLaterRemovedUnheardIsOneLoss) {
   EXPECT_TRUE(census.has_lost_three());
 }
 
+// While it is contested, every write of the census loses.
+class ContestedStore : public etcd::MemoryStore {
+ public:
+  Result<etcd::Outcome> Commit(const etcd::Transaction& transaction) override {
+    etcd::Transaction changed = transaction;
+    for (etcd::Unchanged& condition : changed.conditions) {
+      if (is_contested && condition.key == "/tine/census") ++condition.modified;
+    }
+    return MemoryStore::Commit(changed);
+  }
+  bool is_contested = false;
+};
+
+TEST(Census, NotesOfThisEraAreHeardWithTheNextWrite) {
+  const ClusterConfig cluster{.nodes = std::vector<HostPort>(5)};
+  ContestedStore store;
+  etcd::EraStore eras(store, "");
+  CensusTable table(eras);
+  std::stop_source stopped;
+  stopped.request_stop();
+  const auto begin = [&] { return table.Update(cluster, [](Census& /*census*/) {}).value().era; };
+  const auto hear = [&](std::uint32_t node, bool loses, bool is_blank, bool may_be_last = true) {
+    store.is_contested = loses;
+    Result<Census> census = table.Hear(cluster, eras.era(), NodeId{node}, is_blank, may_be_last, stopped.get_token());
+    store.is_contested = false;
+    return census;
+  };
+  const etcd::Era first = begin();
+  EXPECT_FALSE(hear(0, /*loses=*/true, /*is_blank=*/false));
+  eras.End(first);
+  ASSERT_NE(begin(), first);
+  // As if it had landed late.
+  const std::string outdated(AsText(Encode(first, NodeId{0}, false)));
+  ASSERT_TRUE(store.Commit({.then = {etcd::Put{"/tine/heard/n0", outdated}}}));
+  EXPECT_FALSE(hear(1, /*loses=*/true, /*is_blank=*/true));
+  EXPECT_FALSE(hear(2, /*loses=*/true, /*is_blank=*/false));
+
+  const Census census = hear(3, /*loses=*/false, /*is_blank=*/false).value();
+  EXPECT_THAT(census.unheard, ElementsAre(NodeId{0}, NodeId{4}));
+  EXPECT_THAT(census.lost, ElementsAre(NodeId{1}));
+  EXPECT_TRUE(store.List("/tine/heard/").value().entries.empty());
+  EXPECT_FALSE(hear(0, /*loses=*/true, /*is_blank=*/false));
+  EXPECT_THAT(hear(4, /*loses=*/false, /*is_blank=*/false, /*may_be_last=*/false)->unheard, ElementsAre(NodeId{4}));
+}
+
 TEST(Census, WaitsForEveryNodeThatHasNotBeenRemoved) {
   ClusterConfig cluster{.nodes = std::vector<HostPort>(4), .inactive = {{NodeId{3}, NodeState::kRemoved}}};
   Census census;

@@ -18,8 +18,13 @@ ShardIndex::ShardIndex(RunTable& table, unsigned shard)
     : table_(table), shard_(shard), log_(table.LogOf(shard)), recent_(BufferBytes(2 << 20)) {}
 
 Result<> ShardIndex::CatchUp(Time asked) {
+  const auto has_followed = [&] {
+    const MutexLock lock(mutex_);
+    return followed_from_ > asked;
+  };
+  if (has_followed() && is_complete()) return {};  // In a busy cluster, somebody is always reading.
   const MutexLock reading(reading_);
-  if (followed_from_ <= asked) TRY(Follow());
+  if (!has_followed()) TRY(Follow());
   return is_complete() ? Result<>() : ListMore(kEntriesListedAtOnce);
 }
 

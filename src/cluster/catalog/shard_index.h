@@ -57,7 +57,6 @@ class ShardIndex {
 
   Mutex reading_;  // Held from reading etcd until that has been taken in. Taken before the other.
   etcd::Revision revision_ GUARDED_BY(reading_) = 0;
-  Time followed_from_ GUARDED_BY(reading_) = Time::min();  // When the last Follow that succeeded began.
   std::string next_page_ GUARDED_BY(reading_);
   std::set<RunId> suspects_ GUARDED_BY(reading_);  // The listing that is under way has left them out.
   std::deque<std::pair<Time, etcd::Revision>> history_ GUARDED_BY(reading_);
@@ -65,6 +64,7 @@ class ShardIndex {
   mutable Mutex mutex_;
   RunIndex index_ GUARDED_BY(mutex_);
   RecentRuns recent_ GUARDED_BY(mutex_);
+  Time followed_from_ GUARDED_BY(mutex_) = Time::min();  // When the last Follow that succeeded began.
   bool is_complete_ GUARDED_BY(mutex_) = false;
   bool is_long_listing_ GUARDED_BY(mutex_) = false;
   std::set<RunId> doubted_ GUARDED_BY(mutex_);

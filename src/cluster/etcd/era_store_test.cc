@@ -48,6 +48,19 @@ class EraStoreTest : public testing::Test {
   const Era first_ = EraSeenBy(a_);
 };
 
+TEST_F(EraStoreTest, NoKeyIsOlderThanARevisionOfAnotherEra) {
+  EraStore node = Node("a");
+  const Revision first = Write(node);
+  const auto count_after = [&](Revision revision) {
+    return Must(node.Commit({.then = {Get{.key = "k", .modified_after = revision}}})).entries.size();
+  };
+  EXPECT_EQ(count_after(first), 0);
+  const Revision second = Write(node);
+  EXPECT_EQ(count_after(first), 1);
+  node.End(node.era());
+  EXPECT_EQ(count_after(second), 1);
+}
+
 TEST_F(EraStoreTest, AnEraLastsWhileEtcdGoesForward) {
   Write(a_);
   Write(b_);

@@ -42,6 +42,13 @@ TYPED_TEST(KeyValueStoreTest, KeepsAnyBytesWithTheirRevisions) {
   EXPECT_EQ(Must(this->store_.Read("k")), std::nullopt);
 }
 
+TYPED_TEST(KeyValueStoreTest, OlderKeysThatAreLeftOutDoNotCountAgainstALimit) {
+  const Revision old = this->Do({Put{"a1", ""}, Put{"a3", ""}}).revision;
+  this->Do({Put{"a2", ""}, Put{"a4", ""}, Put{"a5", ""}});
+  EXPECT_THAT(this->Do({Get{.key = "a", .prefix = true, .limit = 2, .modified_after = old}}).entries,
+              ElementsAre(Field(&Entry::key, "a2"), Field(&Entry::key, "a4")));
+}
+
 TYPED_TEST(KeyValueStoreTest, APrefixCoversExactlyTheKeysThatStartWithIt) {
   this->Do({Put{"b", ""}, Put{"a\xff\xff", ""}, Put{"a\xff", ""}, Put{"a\xfe", ""}});
   EXPECT_THAT(Must(this->store_.List("a\xff")).entries,

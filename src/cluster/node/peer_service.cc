@@ -58,11 +58,11 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       log_writes_(1, kMaxQueued),
       repairs_(4, kMaxQueuedRepairs),
       checks_(1, kMaxQueued),
-      searches_(RunTable::kShards, kMaxQueued),
+      searches_(64, kMaxQueued),  // Most of them share a reading of etcd.
       packs_(16, kMaxQueued),
       showings_(32, kMaxQueued),
       looks_(16, kMaxQueued),
-      collecting_(32, kMaxQueued),
+      collecting_(256, kMaxQueued),  // Each reader may wait for seconds, for the digest of a run that has just begun.
       guarding_(4, kMaxQueued) {}
 
 template <Relayable Request>
