@@ -65,6 +65,7 @@ class Judge {
       NodeId self, Duration lease, ContactWith contact_with = [](NodeId /*node*/) { return Contact(); })
       : self_(self), lease_(lease), contact_with_(std::move(contact_with)) {}
 
+  void SetHosts(std::vector<std::uint32_t> hosts) { strain_.SetHosts(std::move(hosts)); }
   void SetCluster(const etcd::LiveNodes& live, Reports reports, Verdicts verdicts, Time now);
   // For a request that the node may hold on purpose, `due` is when that time ends; otherwise it is now.
   Request OnSent(NodeId node, Time due, Temper temper, Need need);

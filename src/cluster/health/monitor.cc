@@ -77,10 +77,15 @@ void Monitor::Stop() {
   rpc_.Cancel();
 }
 
-etcd::LiveNodes Monitor::WithHeldNodes(const etcd::LiveNodes& roster, std::vector<std::uint32_t> racks) {
+void Monitor::SetPlaces(const std::vector<std::uint32_t>& hosts, const std::vector<std::uint32_t>& racks) {
+  const MutexLock lock(mutex_);
+  judge_.SetHosts(hosts);
+  brake_.SetRacks(racks.empty() ? hosts : racks);
+}
+
+etcd::LiveNodes Monitor::WithHeldNodes(const etcd::LiveNodes& roster) {
   const MutexLock lock(mutex_);
   WakeIfDozing();
-  brake_.SetRacks(std::move(racks));
   const bool held_any = brake_.holds_any();
   etcd::LiveNodes live = brake_.OnRoster(roster, judge_.strain(), After(0s));
   if (!held_any && brake_.holds_any()) {

@@ -32,8 +32,10 @@ class Monitor {
   // Once it returns, no handler runs.
   void Stop();
 
+  // As in a ClusterView.
+  void SetPlaces(const std::vector<std::uint32_t>& hosts, const std::vector<std::uint32_t>& racks);
   // See Brake::OnRoster. When a node is let go, the membership repeats its roster.
-  etcd::LiveNodes WithHeldNodes(const etcd::LiveNodes& roster, std::vector<std::uint32_t> racks);
+  etcd::LiveNodes WithHeldNodes(const etcd::LiveNodes& roster);
   // For each change of the membership or of the reports. See Weigh.
   Verdicts Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare,
                   const std::set<NodeId>& leaving);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <vector>
+#include <set>
 
 namespace tine::health {
 namespace {
@@ -14,7 +14,7 @@ constexpr auto kHarmlessLateness = 50.0ms;
 constexpr auto kHarmlessRoundTrip = 200.0ms;
 constexpr auto kHalfLife = 3.0s;
 constexpr Duration kRecent = 10s;
-constexpr std::size_t kMostFaultyPeers = 2;
+constexpr std::size_t kMostFaultyHosts = 2;
 
 }  // namespace
 
@@ -26,13 +26,24 @@ void Strain::OnTick(Time due, Time now) {
   factor_ = std::clamp(std::clamp(called_for, factor_ * std::exp2(-double(rest / kHalfLife)), 2 * factor_), 1.0, kMost);
 }
 
+void Strain::SetHosts(std::vector<std::uint32_t> hosts) {
+  const bool are_few = std::set(hosts.begin(), hosts.end()).size() <= 2 * kMostFaultyHosts;
+  hosts_ = are_few ? std::vector<std::uint32_t>() : std::move(hosts);
+}
+
 Duration Strain::CommonRoundTrip() const {
-  if (answers_.size() <= kMostFaultyPeers) return {};
+  std::map<std::uint32_t, Duration> by_host;
+  for (const auto& [peer, answer] : answers_) {
+    const std::uint32_t id = std::to_underlying(peer);
+    Duration& slowest = by_host[id < hosts_.size() ? hosts_[id] : id];
+    slowest = std::max(slowest, answer.round_trip);
+  }
+  if (by_host.size() <= kMostFaultyHosts) return {};
   std::vector<Duration> times;
-  times.reserve(answers_.size());
-  for (const auto& [peer, answer] : answers_) times.push_back(answer.round_trip);
-  std::ranges::nth_element(times, times.begin() + kMostFaultyPeers, std::greater());
-  return times[kMostFaultyPeers];
+  times.reserve(by_host.size());
+  for (const auto& [host, time] : by_host) times.push_back(time);
+  std::ranges::nth_element(times, times.begin() + kMostFaultyHosts, std::greater());
+  return times[kMostFaultyHosts];
 }
 
 }  // namespace tine::health

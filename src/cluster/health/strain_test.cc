@@ -63,6 +63,18 @@ TEST_F(StrainTest, TwoSlowPeersMayBeFaultyButThreeAreASignOfLoad) {
   EXPECT_EQ(strain_.factor(), 5);
 }
 
+TEST_F(StrainTest, TheNodesOfOneHostCountAsOne) {
+  std::vector<std::uint32_t> hosts(50);
+  for (std::uint32_t id = 0; id < hosts.size(); ++id) hosts[id] = id / 10;
+  strain_.SetHosts(hosts);
+  for (std::uint32_t id = 1; id < hosts.size(); ++id) strain_.OnAnswer(NodeId{id}, id < 30 ? 0s : 1s, now_);
+  Run(1s);
+  EXPECT_EQ(strain_.factor(), 1);
+  strain_.OnAnswer(NodeId{29}, 1s, now_);
+  Run(1s);
+  EXPECT_EQ(strain_.factor(), 5);
+}
+
 TEST_F(StrainTest, TheBrakeLetsATenthGoAtOnceAndHoldsMoreForTwoLeases) {
   SetRoster(100);
   EXPECT_EQ(SetRoster(90), 90);

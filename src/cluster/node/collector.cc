@@ -24,6 +24,12 @@ constexpr auto kRetryIntervalPerNode = 20ms;
 
 int CountNodes(const Catalog& catalog) { return static_cast<int>(catalog.peers.view()->hosts.size()); }
 
+// After a power cut or an overload all nodes join at once. In a large cluster they then take turns.
+Deadline FirstFullReview(const Catalog& catalog) {
+  constexpr std::uint32_t kNodesAtOnce = 32;
+  return After(std::chrono::seconds(2 * (std::to_underlying(catalog.peers.self()) / kNodesAtOnce)));
+}
+
 Deadline NextFullReview(const Catalog& catalog, std::size_t runs) {
   return After(std::max(kFullReviewInterval, CountNodes(catalog) * kFullReviewIntervalPerNode) +
                runs * kFullReviewIntervalPerRun);
@@ -180,11 +186,15 @@ void Collector::Hint(RunId run) {
 
 void Collector::ReviewAll() {
   const std::lock_guard lock(mutex_);
-  next_full_review_ = {};
+  next_full_review_ = FirstFullReview(catalog_);
   wakeup_.Ring();
 }
 
 void Collector::Run(const std::stop_token& stop) {
+  {
+    const std::lock_guard lock(mutex_);
+    next_engine_review_ = next_full_review_ = FirstFullReview(catalog_);
+  }
   while (wakeup_.Sleep(kRoundInterval, stop) && Sleep(kLeastPause, stop)) {
     const Result<> reviewed = ReviewDue();
     if (!reviewed) spdlog::warn("cannot review the runs kept here: {}", reviewed.error().message);

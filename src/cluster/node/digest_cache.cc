@@ -76,19 +76,23 @@ Digests DigestCache::Collect(const CollectDigests& request) {
       if (kept.version != version) kept = {.version = version};
       kept.wanted_at = now;
       if (!run.is_settled && now > kept.asked_at + kStaleness * freshness) kept.digest.clear();
-      if (kept.digest.empty() && !kept.is_away) awaited.push_back(id);
       const bool is_recent = now < kept.asked_at + freshness;
       const bool is_fresh = kept.digest.empty() ? kept.is_away && is_recent : run.is_settled || is_recent;
-      if (!is_fresh && !std::exchange(kept.is_due, true)) to_ask.push_back(id);
+      if (!is_fresh && !std::exchange(kept.is_due, true)) {
+        to_ask.push_back(id);
+        kept.awaited_until = now + 2 * kPatience;
+      }
+      if (kept.digest.empty() && !kept.is_away) awaited.push_back(id);
     }
   }
   for (const RunId run : to_ask) Ask(run, listed.at(run));
 
   const MutexLock lock(state_->mutex);
-  state_->answered.wait_until(state_->mutex, now + kPatience, [&]() REQUIRES(state_->mutex) {
-    while (!awaited.empty() && !state_->kept[awaited.back()].is_due) awaited.pop_back();
-    return awaited.empty();
-  });
+  for (const RunId id : awaited) {
+    const Deadline until = std::min(state_->kept[id].awaited_until, now + kPatience);
+    state_->answered.wait_until(state_->mutex, until,
+                                [&]() REQUIRES(state_->mutex) { return !state_->kept[id].is_due; });
+  }
   std::uint64_t bytes = 0;
   for (const auto& [id, run] : listed) {
     const Kept& kept = state_->kept[id];

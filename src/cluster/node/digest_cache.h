@@ -25,8 +25,9 @@ class DigestCache {
     Bytes digest;  // Empty if there is none.
     Deadline asked_at;
     Deadline wanted_at;
-    bool is_due = false;   // The answer to a request.
-    bool is_away = false;  // Its source did not answer the last one, so no reader waits for the next.
+    Deadline awaited_until;  // All readers together wait for one request for so long.
+    bool is_due = false;     // The answer to a request.
+    bool is_away = false;    // Its source did not answer the last one, so no reader waits for the next.
   };
   // An answer may come after the cache is gone.
   struct State {

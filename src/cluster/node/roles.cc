@@ -188,7 +188,8 @@ void Roles::OnConfig(std::string_view value) {
 
 void Roles::OnMembership(const etcd::LiveNodes& live) {
   const std::shared_ptr<const ClusterView> view = peers_.view();
-  registered_ = health_.WithHeldNodes(live, view->racks.empty() ? view->hosts : view->racks);
+  health_.SetPlaces(view->hosts, view->racks);
+  registered_ = health_.WithHeldNodes(live);
   WeighHealth();
   ApplyView();
 }
