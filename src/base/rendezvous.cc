@@ -21,7 +21,11 @@ PlacementKey KeyFor(PlacementKey key, NodeId node) {
 }
 
 std::vector<NodeId> Rank(PlacementKey key, std::vector<NodeId> nodes) {
-  std::ranges::sort(nodes, {}, std::bind_front(KeyFor, key));
+  std::vector<std::pair<PlacementKey, NodeId>> keyed;
+  keyed.reserve(nodes.size());
+  for (const NodeId node : nodes) keyed.emplace_back(KeyFor(key, node), node);
+  std::ranges::sort(keyed);
+  std::ranges::transform(keyed, nodes.begin(), [](const auto& one) { return one.second; });
   return nodes;
 }
 

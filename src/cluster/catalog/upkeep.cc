@@ -74,8 +74,10 @@ std::vector<NodeId> Stewards(const ClusterView& view) {
 }
 
 std::vector<NodeId> InLineFor(unsigned shard, const ClusterView& view) {
-  std::vector<NodeId> nodes = Rank(PlacementKey{shard}, FitForDuty(view));
-  nodes.resize(std::min(nodes.size(), kInLine));
+  const std::vector<NodeId> fit = FitForDuty(view);
+  std::vector<NodeId> nodes(std::min(fit.size(), kInLine));
+  const auto key = std::bind_front(KeyFor, PlacementKey{shard});
+  std::ranges::partial_sort_copy(fit, nodes, {}, key, key);
   return nodes;
 }
 

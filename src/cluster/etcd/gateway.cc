@@ -19,6 +19,7 @@ constexpr int kFirstPatiencesPerLease = 12;
 constexpr milliseconds kSlowestPace = 8 * Gateway::kPatience;
 constexpr milliseconds kJitterPerClient{2};
 constexpr int kMostJitters = 4;
+constexpr std::size_t kClientsPerStep = 100;
 constexpr milliseconds kMemory{10'000};  // Of a slow call.
 
 constexpr milliseconds kSparesInterval{200};
@@ -169,9 +170,13 @@ milliseconds Gateway::Jitter() const {
 
 // A site's etcd says nothing on a quiet stream, so nothing else would show that its member is gone.
 std::chrono::seconds Gateway::LeastStay() const {
-  constexpr std::size_t kClientsPerStep = 100;
   constexpr std::chrono::seconds kStep{4};
   return is_sites() ? std::chrono::seconds() : static_cast<int>(options_.clients / kClientsPerStep) * kStep;
+}
+
+milliseconds Gateway::RestBetweenEvents() const {
+  constexpr milliseconds kStep{40};
+  return is_sites() ? milliseconds() : static_cast<int>(options_.clients / kClientsPerStep) * kStep;
 }
 
 std::vector<NodeId> Gateway::members() {
@@ -319,6 +324,11 @@ bool Gateway::PutLastLocked(NodeId member) {
   const bool was_first = found == members_.begin();
   if (found == members_.end() || (!was_first && found + 1 == members_.end())) return false;
   std::rotate(found, found + 1, members_.end());
+  const Deadline now = std::chrono::steady_clock::now();
+  for (const auto& [node, until] : silent_) {
+    const auto silent = std::ranges::find(members_, node, &MemberAddress::node);
+    if (silent != members_.end() && now < until) std::rotate(silent, silent + 1, members_.end());
+  }
   next_try_ = After(Jitter() * failures_);
   failures_ = std::min(failures_ + 1, kMostJitters);
   return was_first;
@@ -346,7 +356,15 @@ milliseconds Gateway::FirstPatienceLocked() const {
 
 void Gateway::NoteFailure(Line line, Deadline began, milliseconds allowed) {
   if (line.connection && line.connection->is_late()) return PassOver(std::move(line));
-  if (!Passed(began + allowed)) NoteClosed();
+  if (Passed(began + allowed)) {
+    constexpr std::size_t kMostSilent = 2;  // Or those that are left might make no quorum.
+    const std::lock_guard lock(mutex_);
+    std::erase_if(silent_, [&](const auto& silent) { return silent.first == line.member; });
+    if (silent_.size() == kMostSilent) silent_.erase(silent_.begin());
+    silent_.emplace_back(line.member, std::chrono::steady_clock::now() + LeastStay());
+  } else {
+    NoteClosed();
+  }
   Abandon(line.member);
 }
 

@@ -100,6 +100,9 @@ class Gateway {
   // which a slow etcd must not get from a thousand clients at every timeout. Zero in a small cluster.
   [[nodiscard]] std::chrono::seconds LeastStay() const;
 
+  // Between one batch of a stream's events and the next. Each costs a client work for every node. Likewise zero.
+  [[nodiscard]] std::chrono::milliseconds RestBetweenEvents() const;
+
   // Fails every call, now and from now on, with kCancelled.
   void Cancel() { cancel_.request_stop(); }
   std::stop_token cancel_token() const { return cancel_.get_token(); }
@@ -162,6 +165,9 @@ class Gateway {
 
   std::mutex mutex_;
   std::vector<MemberAddress> members_;  // In the order in which they are tried.
+  // The last whose hosts have said nothing at all, and until when they stay behind those that are only late. See
+  // LeastStay.
+  std::vector<std::pair<NodeId, Deadline>> silent_;
   std::stop_source abandon_first_;
   bool has_passed_over_first_ = false;  // Its streams move at the next answer. Until then there is no better place.
   int failures_ = 0;                    // Members put last since one last answered.

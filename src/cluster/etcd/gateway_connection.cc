@@ -133,6 +133,8 @@ Result<nlohmann::json> GatewayConnection::Next(const std::stop_token& stop) {
   return message;
 }
 
+bool GatewayConnection::HasNext() const { return !response_->body().empty() || HasNews(); }
+
 bool GatewayConnection::Reusable() const { return !response_ && stream_->Quiet(); }
 
 Result<> GatewayConnection::ReadAll() {

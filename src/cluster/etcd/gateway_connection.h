@@ -34,6 +34,9 @@ class GatewayConnection {
   Result<> Begin(std::string_view method, const nlohmann::json& request, std::chrono::milliseconds patience);
   Result<nlohmann::json> Next(const std::stop_token& stop);
 
+  // Whether Next has a message at hand, or at least its beginning.
+  [[nodiscard]] bool HasNext() const;
+
   // Whether it can take another call.
   bool Reusable() const;
   // Whether its handshake or its last Call has failed only because the member is slow or paused.

@@ -11,6 +11,7 @@ namespace tine::etcd {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{100};
+constexpr std::size_t kMostEventsAtOnce = 1000;
 // A site's etcd speaks on a quiet watch only every ten minutes, by default. If its member fails, the renewals of the
 // lease find that out, and the gateway gives up on it.
 constexpr std::chrono::seconds kSitePatience = std::chrono::minutes(12);
@@ -50,6 +51,7 @@ Result<> PrefixWatch::Follow(const std::stop_token& stop) {
   TRY(line.connection->Begin("watch", {{"create_request", request}},
                              gateway_.is_sites() ? kSitePatience : gateway_.Stretch(3 * kWatchProgressInterval)));
 
+  Json events = Json::array();
   const Deadline may_move = After(gateway_.LeastStay());
   for (bool is_first = true;; is_first = false) {
     const Result<Json> message = line.connection->Next(Passed(may_move) ? stopped.token() : stop);
@@ -62,11 +64,14 @@ Result<> PrefixWatch::Follow(const std::stop_token& stop) {
     // Only a proxy that has resumed the watch says twice that it is created.
     const bool went_back = Field(news, "created") == true && (!is_first || RevisionOf(news) < position_.revision);
     if (went_back || Field(news, "canceled") == true || ClusterOf(news) != position_.cluster) break;
-    if (const Json& events = Field(news, "events"); !events.empty()) {
-      const Changes changes = ToChanges(events);
-      position_.revision = changes.revision;
-      handler_(changes);
-    }
+    for (const Json& event : Field(news, "events")) events.push_back(event);
+    const auto rest = gateway_.RestBetweenEvents();
+    if (events.empty() || (rest.count() > 0 && events.size() < kMostEventsAtOnce && line.connection->HasNext()))
+      continue;
+    const Changes changes = ToChanges(std::exchange(events, Json::array()));
+    position_.revision = changes.revision;
+    handler_(changes);
+    PauseUntil(After(rest), stop);
   }
   return {};
 }

@@ -1,7 +1,6 @@
 #include "cluster/health/brake.h"
 
 #include <algorithm>
-#include <set>
 
 namespace tine::health {
 namespace {
@@ -48,15 +47,17 @@ bool Brake::LetWholeRacksGo(const Strain& strain, Time now) {
   const auto rack_of = [&](NodeId node) {
     return std::to_underlying(node) < racks_.size() ? std::optional(racks_[std::to_underlying(node)]) : std::nullopt;
   };
-  std::set<std::optional<std::uint32_t>> gone;
-  for (const auto& [node, held] : held_) gone.insert(rack_of(node));
+  std::map<std::optional<std::uint32_t>, std::size_t> gone;  // With how many nodes each had.
+  std::size_t elsewhere = 0;
+  for (const auto& [node, time] : lapsed_at_) {
+    if (HasLatelyLapsed(node, now)) ++gone[rack_of(node)], ++elsewhere;
+  }
   gone.erase(std::nullopt);
   for (const auto& [node, incarnation] : roster_) gone.erase(rack_of(node));
-  const auto is_gone = [&](const auto& one) { return gone.contains(rack_of(one.first)); };
-  const auto is_elsewhere = [&](const auto& one) { return !is_gone(one) && HasLatelyLapsed(one.first, now); };
-  if (gone.size() > kMostFaulty || AreMany(std::ranges::count_if(lapsed_at_, is_elsewhere))) return false;
-  std::erase_if(lapsed_at_, is_gone);
-  return std::erase_if(held_, is_gone) > 0;
+  std::erase_if(gone, [](const auto& rack) { return rack.second <= kMostFaulty; });  // So few may be chance.
+  for (const auto& [rack, count] : gone) elsewhere -= count;
+  if (gone.size() > kMostFaulty || AreMany(elsewhere)) return false;
+  return std::erase_if(held_, [&](const auto& one) { return gone.contains(rack_of(one.first)); }) > 0;
 }
 
 bool Brake::Tick(const Strain& strain, Time now) {

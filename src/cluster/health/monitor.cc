@@ -257,8 +257,12 @@ void Monitor::Answer(const Bytes& request, const Rpc::Reply& reply) {
 // It is compared with what etcd has, so a write that was lost, or that landed late, is put right.
 void Monitor::PublishIfChanged(Report report, Time now) {
   const auto published = judge_.reports().find(transport_.self());
-  if (now < next_publication_ || report == (published == judge_.reports().end() ? Report() : published->second)) return;
-  if (now < turn_to_report_ && report.disk_failure.empty()) return;
+  if (report == (published == judge_.reports().end() ? Report() : published->second)) {
+    // Its wait begins when it has something to say, since hundreds may then have too.
+    turn_to_report_ = now + WaitToReport(transport_.self(), turns_, live_nodes_, etcd_round_trip_);
+    return;
+  }
+  if (now < next_publication_ || (now < turn_to_report_ && report.disk_failure.empty())) return;
   const std::optional<etcd::Registration> registration = membership_->registration();
   if (!registration) return;
   next_publication_ = Time::max();

@@ -92,18 +92,30 @@ TEST_F(StrainTest, ARackIsLetGoOnceItHasLapsedWholeUnlessThisNodeIsStrainedOrOth
   SetRoster(100);
   EXPECT_EQ(SetRoster(81), 100);
   EXPECT_EQ(SetRoster(80), 80);
-  EXPECT_FALSE(brake_.HaveManyLapsed(now_));
 
-  SetRoster(100);
+  const auto start_afresh = [&] { SetRoster(100), Run(1min); };
+  start_afresh();
   Run(5s, 400ms);
   EXPECT_EQ(SetRoster(80), 100);
   Run(7s);
   EXPECT_EQ(SetRoster(80), 80);
 
-  SetRoster(100);
+  start_afresh();
   EXPECT_EQ(SetRoster(65), 100);
-  SetRoster(100);
+  start_afresh();
   EXPECT_EQ(SetRoster(40), 100);
+}
+
+TEST_F(StrainTest, HostsThatLapseOneAfterAnotherAreNotEachTakenForARack) {
+  for (const std::uint32_t per_host : {1U, 10U}) {
+    std::vector<std::uint32_t> hosts(100);
+    for (std::uint32_t id = 0; id < hosts.size(); ++id) hosts[id] = id / per_host;
+    brake_.SetRacks(hosts);
+    SetRoster(100);
+    Run(1min);
+    for (std::uint32_t live = 100; live > 60; live -= per_host) SetRoster(live);
+    EXPECT_EQ(SetRoster(60), per_host == 1 ? 90 : 80);
+  }
 }
 
 // The oracle: all who wait speak, unless they have heard of another's report by then.

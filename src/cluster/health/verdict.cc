@@ -55,14 +55,18 @@ Verdicts BlameLinks(Graph accusers, Standing standing, const std::set<NodeId>& f
   for (const auto& [node, peers] : accusers) {
     for (const NodeId peer : peers) links[peer].insert(node);
   }
+  const auto rank = [&](NodeId node) {
+    return std::tuple(first.contains(node), links.at(node).size(), accusers[node].size(), node);
+  };
+  std::set<decltype(rank(NodeId())), std::greater<>> worst_first;
+  for (const auto& [node, peers] : links) worst_first.insert(rank(node));
   Verdicts blamed;
-  while (!links.empty()) {
-    const auto worst = links.extract(std::ranges::max_element(links, {}, [&](const auto& entry) {
-      return std::tuple(first.contains(entry.first), entry.second.size(), accusers[entry.first].size(), entry.first);
-    }));
+  while (!worst_first.empty()) {
+    const auto worst = links.extract(std::get<NodeId>(worst_first.extract(worst_first.begin()).value()));
     for (const NodeId peer : worst.mapped()) {
+      worst_first.erase(rank(peer));
       links.at(peer).erase(worst.key());
-      if (links.at(peer).empty()) links.erase(peer);
+      if (!links.at(peer).empty()) worst_first.insert(rank(peer));
     }
     blamed[worst.key()] = {
         standing, fmt::format("its links with {} are {}; check its port and the network", Names(worst.mapped()),

@@ -44,9 +44,13 @@ Digests ReadDigestsFor(const Catalog& catalog, const User& reader, std::span<con
 std::map<RunId, RecentRuns::Run> DigestCache::FindReadable(const CollectDigests& request, Digests& late) {
   std::map<unsigned, std::vector<RunId>> by_shard;
   for (const RunId run : request.runs) by_shard[RunTable::ShardOf(run)].push_back(run);
+  const Deadline asked = After(0s);
   std::map<RunId, RecentRuns::Run> found;
   for (const auto& [shard, runs] : by_shard) {
-    auto some = catalog_.indexer.Of(shard)->FindRecent(runs, After(-ShardIndex::kLagOfFollowUp));
+    const std::shared_ptr<ShardIndex> index = catalog_.indexer.Of(shard);
+    auto some = index->FindRecent(runs, asked - ShardIndex::kLagOfFollowUp);
+    // The listing may have come from another index. The reader would visit each run that this one lacks.
+    if (some && some->size() < runs.size()) some = index->FindRecent(runs, asked);
     some ? found.merge(*some) : AddAsLate(runs, late);
   }
   std::erase_if(found, [&](const auto& one) {
