@@ -28,6 +28,7 @@ constexpr int kMostSharingThread = 16;  // Each takes more of its stack.
 constexpr std::size_t kMostRefsRetiredAtOnce = 2048;
 constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::StopLargest.
 constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
+constexpr std::uint64_t kMadePerLittleRead = 8;
 constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
 constexpr std::chrono::milliseconds kPauseWhileShort{10};
 constexpr std::chrono::milliseconds kPauseWhileParked{50};
@@ -96,6 +97,7 @@ void Attempt::StopTiming(Outcome& outcome) {
   const std::uint64_t bytes = read_bytes_ + outcome.cost.made.size_bytes;
   outcome.cost.data = {static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)), read[Phase::kData],
                        2 * read_of_parent_bytes_ > read_bytes_ ? id().task.Parent() : TaskId()};
+  outcome.cost.data.reads_little = read_bytes_ * kMadePerLittleRead < outcome.cost.made.size_bytes;
   outcome.cost.cpu = used_.total();
   outcome.cost.faults = used_.faults;
   outcome.cost.fresh_bytes = site_->cache->fresh_bytes();

@@ -12,7 +12,7 @@ constexpr std::int64_t kLongestLine = 64;
 // Longer tasks are not worth hoarding, while other nodes may run out of them.
 constexpr Duration kLongestOverlapped = 500ms;
 constexpr Duration kLongestBriefWait = 1s;
-constexpr std::uint32_t kMostFetchingPerSlot = 3;
+constexpr std::uint32_t kMostFetchingPerSlot = 5;
 constexpr std::size_t kWaitingRemakesPerSlot = 4;
 constexpr std::size_t kSpareWaitingRemakes = 8;
 
@@ -177,12 +177,14 @@ void Claims::ObserveTime(const Lineage::Family& family, Duration took, Duration 
   recent_time_ = std::exchange(timed_, &family) == &family ? recent_time_ + (took - recent_time_) / 4 : took;
 }
 
-bool Claims::WaitsOften() const { return recent_time_ < kLongestOverlapped && recent_fetching_ > recent_time_ / 4; }
+bool Claims::WaitsOften() const {
+  return recent_time_ - recent_fetching_ < kLongestOverlapped && recent_fetching_ > recent_time_ / 4;
+}
 
-bool Claims::AreTooManyFetching() const {
+bool Claims::AreTooManyFetching(bool are_links_full) const {
   // Other runs' tasks may wait for long, so they alone hold nothing back.
   if (fetching_ > 0 && link_.node().fetching >= link_.options().most_fetching) return true;
-  return fetching_ > link_.options().slots * (WaitsOften() ? kMostFetchingPerSlot : 1);
+  return fetching_ > link_.options().slots * (WaitsOften() && !are_links_full ? kMostFetchingPerSlot : 1);
 }
 
 std::uint64_t Claims::LineLength(const Lineage::Family& family) const {

@@ -10,7 +10,7 @@ constexpr std::size_t kMostDenials = 20;
 // Over 10 s of asking, and twice as long as a fetch outlives its task.
 constexpr int kAsksThatShowNeed = 60;
 constexpr std::uint32_t kSiblingsAtOnce = 1024;
-constexpr std::uint32_t kAskedBeforeTellingAll = 16;
+constexpr std::uint32_t kAskedBeforeTellingAll = 4;
 
 }  // namespace
 
@@ -57,7 +57,8 @@ bool Directory::IsNeeded(NodeId from, const Hash& hash, const Claim& root) {
 
 Hint Directory::AnswerForOwn(NodeId from, const Want& want) {
   const Claim* claim = tasks_.FindClaim(want.via);
-  if (claim == nullptr || want.via_ended || want.guess) return HintFor(want, Kind::kDenied);
+  if (claim == nullptr || want.via_ended) return HintFor(want, Kind::kDenied);
+  if (want.guess) return HintFor(want, claim->remake && claim->forked == 0 ? Kind::kWait : Kind::kDenied);
   // A reader that an earlier attempt forked may be ahead of this one.
   if (want.reader && !tasks_.HasForked(want.via.Child(*want.reader))) return HintFor(want, Kind::kWait);
   const std::uint32_t faults = link_.options().spill_faults(link_.run());
@@ -115,7 +116,10 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   }
   if (done) {
     const Location location{child, done->record->holder, done->record->generation};
-    if (want.failed != location) {
+    // A second making stands in for a slow holder only if it is sure to be the quicker.
+    const bool is_worth_waiting = want.lag > Duration() && (done->record->remake_time > want.lag ||
+                                                            link_.ticket()->job.tests || child != want.ref.origin);
+    if (want.failed != location || is_worth_waiting) {
       Hint hint = HintFor(want, Kind::kLocated, location);
       hint.siblings = SiblingsWorthTelling(from, child);
       return hint;

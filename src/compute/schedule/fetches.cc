@@ -5,14 +5,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kLeastWindow = 16;
-constexpr double kMostWindow = 1024;
-constexpr double kBurstsPerWindow = 4;
-constexpr Duration kPromptFetch = 400ms;
 constexpr std::size_t kMostGuesses = 16384;
-// 4 MiB: several round trips' worth on any link within a site. It is topped up by halves, so that Wants share messages.
-constexpr std::size_t kMostAskedOfOne = 64;
-constexpr std::size_t kFewAskedOfOne = kMostAskedOfOne / 2;
+constexpr std::size_t kMostActive = 4096;  // Then no guess begins. Most of so many are waiting for remakes.
+constexpr std::size_t kBlobsThatFillLinks = 256;
+constexpr Duration kPatienceWithSlowHolder = 250ms;
 constexpr Duration kInterest = 5s;
 constexpr Duration kReaderInterest = 2s;
 constexpr Duration kShortestRest = 10ms;
@@ -47,11 +43,11 @@ void Fetches::Try(const Ref& ref) {
 }
 
 void Fetches::Guess(std::span<const Ref> refs) {
-  for (const Ref& ref : refs) {
-    if (queued_guesses_ < kMostGuesses && !Fetching(ref.hash)) Queue(ref, NearestTo(ref.origin).node);
-  }
+  Queue(refs);
   BeginGuesses();
 }
+
+bool Fetches::AreLinksFull() const { return sources_.asked() >= kBlobsThatFillLinks; }
 
 bool Fetches::Fetching(const Hash& hash) const {
   const auto fetch = active_.lower_bound({hash, {}});
@@ -92,12 +88,23 @@ bool Fetches::OnSavedMissing(const Hash& hash, const Error& error) {
 }
 
 void Fetches::RetryWaiting(const TaskId& remade) {
+  std::vector<Hash> made;
   for (auto& [key, fetch] : active_) {
-    if (fetch.stage == Fetch::Stage::kResting && !fetch.want.as_peer && remade.Contains(key.second)) Ask(fetch);
+    if (!remade.Contains(key.second)) continue;
+    if (link_.options().has_blob(link_.run(), key.first)) {
+      made.push_back(key.first);
+      SetSource(fetch, std::nullopt);
+    } else if (fetch.stage == Fetch::Stage::kResting && !fetch.want.as_peer) {
+      Ask(fetch);
+    }
   }
+  // By way of the Directory, which may have askers parked for them.
+  for (const Hash& hash : made) link_.Tell(link_.self(), Want{.ref = {hash, remade}, .as_peer = true});
 }
 
 void Fetches::Tick() {
+  sources_.Tick();
+  searches_.Tick(link_.now());
   for (auto it = active_.begin(); it != active_.end();) {
     const bool is_wanted = it->second.wanted_until >= link_.now();
     if (!is_wanted) SetSource(it->second, std::nullopt);
@@ -126,48 +133,49 @@ bool Fetches::IsLoading() const {
 void Fetches::Begin(const Ref& ref, std::optional<std::uint8_t> relay) {
   Fetch& fetch = active_[{ref.hash, ref.origin}];
   fetch.want = {ref};
-  fetch.begun = link_.now();
   fetch.wanted_until = link_.now() + kInterest;
   fetch.relay = relay;
   if (!ref.origin.empty()) return Ask(fetch);
   LoadFromOutside(fetch, /*own_disk_only=*/link_.lead() != link_.self());
 }
 
-void Fetches::Queue(const Ref& guess, NodeId node) {
-  Source& source = sources_[node];
-  source.guesses.push_back(guess);
-  ++queued_guesses_;
-  if (source.asked <= kFewAskedOfOne) ready_.insert(node);
-}
-
-void Fetches::BeginGuesses() {
-  // In bursts, which cost a holder little more than a single Want does.
-  if (window_ - static_cast<double>(active_.size()) < window_ / kBurstsPerWindow) return;
-  const auto has_room = [&] { return static_cast<double>(active_.size()) < window_; };
-  while (!ready_.empty() && has_room()) {
-    const auto next = ready_.upper_bound(last_served_);
-    last_served_ = ready_.extract(next != ready_.end() ? next : ready_.begin()).value();
-    Source& source = sources_[last_served_];
-    while (!source.guesses.empty() && source.asked < kMostAskedOfOne && has_room()) BeginGuess(last_served_, source);
-    if (!source.guesses.empty() && source.asked <= kFewAskedOfOne) ready_.insert(last_served_);
+void Fetches::Queue(std::span<const Ref> guesses) {
+  for (const Ref& ref : guesses) {
+    if (sources_.queued() >= kMostGuesses || Fetching(ref.hash)) continue;
+    PassOverIfSlow(ref.origin);
+    const Location nearest = NearestTo(ref.origin);
+    if (nearest.task == ref.origin || !searches_.KeepIfSought(ref, link_.now())) sources_.Queue(nearest.node, ref);
   }
 }
 
-void Fetches::BeginGuess(NodeId node, Source& source) {
-  const Ref ref = std::move(source.guesses.front());
-  source.guesses.pop_front();
-  --queued_guesses_;
-  if (Fetching(ref.hash) || link_.options().has_blob(link_.run(), ref.hash)) return;
-  const NodeId nearest = NearestTo(ref.origin).node;
-  nearest == node ? Begin(ref, std::nullopt) : Queue(ref, nearest);
+void Fetches::BeginGuesses() {
+  while (active_.size() < kMostActive) {
+    const std::optional<Sources::Guess> guess = sources_.TakeGuess();
+    if (!guess) return;
+    BeginGuess(*guess);
+  }
+}
+
+void Fetches::BeginGuess(const Sources::Guess& guess) {
+  const Ref& ref = guess.ref;
+  if (link_.options().has_blob(link_.run(), ref.hash)) return Queue(searches_.OnFetchEnded(ref));
+  if (Fetching(ref.hash)) return;
+  PassOverIfSlow(ref.origin);
+  NearestTo(ref.origin).node == guess.node ? Begin(ref, std::nullopt) : Queue({&ref, 1});
+}
+
+void Fetches::PassOverIfSlow(const TaskId& origin) {
+  const auto found = known_.find(origin);
+  if (found == known_.end() || link_.ticket()->level < kLevelOfFindings) return;
+  Known& known = found->second;
+  if (known.trouble != Trouble::kNone || known.is_dear || known.location.generation == 0) return;
+  const std::optional<Duration> lag = sources_.LagIfSlow(known.location.node);
+  if (lag) known = {known.location, Trouble::kSlow, *lag};
 }
 
 void Fetches::SetSource(Fetch& fetch, std::optional<NodeId> node) {
-  if (node) ++sources_[*node].asked;
-  const std::optional<NodeId> old = std::exchange(fetch.source, node);
-  if (!old) return;
-  Source& source = sources_.at(*old);
-  if (--source.asked <= kFewAskedOfOne && !source.guesses.empty()) ready_.insert(*old);
+  if (node) sources_.OnAsked(*node);
+  if (const std::optional<NodeId> old = std::exchange(fetch.source, node)) sources_.OnSettled(*old);
 }
 
 Location Fetches::NearestTo(const TaskId& origin) const {
@@ -179,16 +187,6 @@ Location Fetches::NearestTo(const TaskId& origin) const {
   return {.node = link_.lead()};
 }
 
-// A fast link needs many blobs on their way. But they wait in their holder's memory, and if it has many readers a long
-// queue would look like a loss. So the window is as wide as keeps fetches prompt.
-void Fetches::AdjustWindow(Duration took) {
-  if (took > kPromptFetch) {
-    window_ = std::max(window_ - 0.5, kLeastWindow);
-  } else if (!ready_.empty()) {
-    window_ = std::min(window_ + 1, kMostWindow);
-  }
-}
-
 void Fetches::Ask(Fetch& fetch) {
   Want& want = fetch.want;
   want = {.ref = want.ref, .via = want.ref.origin, .guess = !fetch.relay};
@@ -197,6 +195,7 @@ void Fetches::Ask(Fetch& fetch) {
   if (want.via.empty() && (link_.lead() == link_.self() || link_.peers().IsSuspect(link_.lead()))) {
     return LoadFromOutside(fetch, /*own_disk_only=*/false);
   }
+  PassOverIfSlow(want.ref.origin);
   fetch.asked = NearestTo(want.ref.origin);
   want.via = fetch.asked.task;
   want.via_ended = fetch.asked.generation > 0;
@@ -204,6 +203,8 @@ void Fetches::Ask(Fetch& fetch) {
     const auto next = known_.find(want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1));
     if (next != known_.end()) want.failed = next->second.location;
     want.denied = want.failed && next->second.trouble == Trouble::kDenied;
+    const bool is_slow = want.failed && next->second.trouble == Trouble::kSlow;
+    if (is_slow && !link_.peers().IsSuspect(want.failed->node)) want.lag = next->second.lag;
   }
   SendWant(fetch);
 }
@@ -218,6 +219,7 @@ void Fetches::AskPeer(Fetch& fetch, NodeId peer) {
 void Fetches::SendWant(Fetch& fetch) {
   fetch.want.serial = link_.node().next_serial++;
   fetch.stage = Fetch::Stage::kAsking;
+  fetch.sent = link_.now();
   fetch.deadline = link_.now() + link_.peers().patience();
   // A peer may be waiting for the blob itself, which should not hold up what else it has.
   SetSource(fetch, fetch.want.as_peer ? std::nullopt : std::optional(fetch.asked.node));
@@ -235,13 +237,7 @@ void Fetches::LoadFromOutside(Fetch& fetch, bool own_disk_only) {
 void Fetches::Follow(Fetch& fetch, const Hint& hint) {
   switch (hint.kind) {
     case Hint::Kind::kLocated:
-      if (hint.location.task.empty() || !hint.location.task.Contains(fetch.want.ref.origin)) return;
-      if (hint.location.generation == 0) link_.peers().OnVouchedFor(hint.location.node);
-      Learn(hint.location);
-      if (fetch.relay || sources_[hint.location.node].asked < kMostAskedOfOne) return Ask(fetch);
-      Queue(fetch.want.ref, hint.location.node);
-      SetSource(fetch, std::nullopt);
-      return void(active_.erase({fetch.want.ref.hash, fetch.want.ref.origin}));
+      return OnLocated(fetch, hint.location);
     case Hint::Kind::kTryPeer:
       return AskPeer(fetch, hint.location.node);
     case Hint::Kind::kParked:
@@ -255,6 +251,22 @@ void Fetches::Follow(Fetch& fetch, const Hint& hint) {
   }
 }
 
+void Fetches::OnLocated(Fetch& fetch, const Location& location) {
+  const Ref ref = fetch.want.ref;
+  if (location.task.empty() || !location.task.Contains(ref.origin)) return;
+  if (location.generation == 0) link_.peers().OnVouchedFor(location.node);
+  Known& known = known_[location.task];
+  known = {.location = location, .is_dear = known.location == location && (known.is_dear || fetch.want.lag > 0s)};
+  if (fetch.relay || sources_.HasRoom(location.node)) {
+    Ask(fetch);
+  } else {
+    sources_.Queue(location.node, ref);
+    SetSource(fetch, std::nullopt);
+    active_.erase({ref.hash, ref.origin});
+  }
+  if (location.task == ref.origin) Queue(searches_.OnLocated(ref.origin));
+}
+
 void Fetches::OnDenied(Fetch& fetch) {
   const Ref ref = fetch.want.ref;
   if (!fetch.want.guess || ref.origin.empty() || fetch.want.via != ref.origin)
@@ -262,6 +274,7 @@ void Fetches::OnDenied(Fetch& fetch) {
   if (fetch.relay) return Ask(fetch);  // It has been demanded since.
   SetSource(fetch, std::nullopt);
   active_.erase({ref.hash, ref.origin});
+  searches_.KeepDenied(ref, link_.now());
   link_.Emit(FetchEnded{link_.run(), ref.hash});
 }
 
@@ -270,6 +283,14 @@ void Fetches::CheckPromptness(Fetch& fetch) {
   const NodeId node = fetch.asked.node;
   // The lead is asked even when it is a suspect, since there is nobody above it.
   if (peers.IsSuspect(node) && (fetch.want.as_peer || !fetch.want.via.empty())) return OnFailure(fetch, Trouble::kNone);
+  const bool is_at_origin = fetch.relay && !fetch.want.as_peer && fetch.want.via == fetch.want.ref.origin;
+  if (is_at_origin && link_.now() - fetch.sent > kPatienceWithSlowHolder) {
+    PassOverIfSlow(fetch.want.via);
+    if (NearestTo(fetch.want.via) != fetch.asked) {
+      sources_.OnGivenUp(node, link_.now() - fetch.sent);
+      return Ask(fetch);
+    }
+  }
   // Asking again for what is merely queued would only lengthen the queue.
   if (link_.now() < fetch.deadline + (peers.MayHaveQueued(node, fetch.deadline) ? kLongestQueueing : 0s)) return;
   peers.SuspectIfSilent(node);
@@ -326,18 +347,20 @@ void Fetches::Rest(Fetch& fetch) {
 }
 
 void Fetches::EndAll(const Hash& hash, std::optional<Error> error) {
+  std::vector<Ref> released;
   auto it = active_.lower_bound({hash, {}});
   for (; it != active_.end() && it->first.first == hash; it = active_.erase(it)) {
     // After a timeout there is no telling which of the Wants has been answered.
     Fetch& fetch = it->second;
+    if (fetch.source && *fetch.source != link_.self()) sources_.OnDelivered(*fetch.source, link_.now() - fetch.sent);
     SetSource(fetch, std::nullopt);
-    AdjustWindow(link_.now() - fetch.begun);
+    std::ranges::move(searches_.OnFetchEnded(fetch.want.ref), std::back_inserter(released));
     if (fetch.stage == Fetch::Stage::kAsking && fetch.timeouts == 0) {
       link_.peers().OnAnswered(fetch.asked.node, fetch.deadline);
     }
   }
   link_.Emit(FetchEnded{link_.run(), hash, std::move(error)});
-  BeginGuesses();
+  Guess(released);
 }
 
 }  // namespace tine::schedule

@@ -2,9 +2,10 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "compute/schedule/link.h"
+#include "compute/schedule/searches.h"
+#include "compute/schedule/sources.h"
 
 namespace tine::schedule {
 
@@ -14,15 +15,16 @@ namespace tine::schedule {
 // ancestor whose location is known, the lead at worst, and walks down. If a location fails it goes up a level and says
 // so, and the node there has the task run again. Locations are remembered, so most fetches take one round trip.
 //
+// A holder that lags far behind the others is reported in the same way, and its task is run again if that is cheap.
+//
 // Nobody runs a task again that is alive and well, and merely cut off from this node. Its blobs are relayed instead by
 // the nodes that have lent work to this one, since the chain of lenders leads to every ancestor.
 class Fetches {
  public:
   explicit Fetches(Link& link) : link_(link) {}
 
-  // Ends in FetchEnded, provided that it is repeated every second or so. Demands go first; guesses wait their turn, and
-  // are dropped if too many are waiting. Each node that is asked has its own queue of guesses, so that many links are
-  // busy at once, and a demand finds little ahead of it on any.
+  // Ends in FetchEnded, provided that it is repeated every second or so. Demands go first; guesses wait their turn in
+  // Sources, and are dropped if too many are waiting.
   void Demand(const Ref& ref, std::uint8_t relay = 0, const TaskId& reader = {});
   // A guess is given up if the blob's holder denies having it, since it may be retired and needed by nobody.
   void Guess(std::span<const Ref> refs);
@@ -46,17 +48,17 @@ class Fetches {
   bool HasDemand() const;
   bool IsLoading() const;
   void ForgetLocations() { known_.clear(); }
-  bool empty() const { return active_.empty() && queued_guesses_ == 0; }
+  bool empty() const { return active_.empty() && sources_.queued() == 0; }
+  // Whether so many blobs are on their way that the links have no time for more.
+  bool AreLinksFull() const;
 
  private:
-  static constexpr double kFirstWindow = 64;
-
   struct Fetch {
     enum class Stage : std::uint8_t { kOwnDisk, kAsking, kResting, kSavedElsewhere };
     Want want;  // As last sent.
     Location asked;
     Stage stage = Stage::kResting;
-    Time begun{};
+    Time sent{};
     Time deadline{};
     Time wanted_until{};
     Duration rest{};
@@ -67,14 +69,12 @@ class Fetches {
     Time reader_until{};
     std::optional<NodeId> source;  // Whose `asked` it counts in.
   };
-  struct Source {
-    std::deque<Ref> guesses;
-    std::size_t asked = 0;
-  };
-  enum class Trouble : std::uint8_t { kNone, kStuck, kDenied };  // kStuck: it talks, but the blob never comes.
+  enum class Trouble : std::uint8_t { kNone, kSlow, kStuck, kDenied };  // kStuck: it talks, but the blob never comes.
   struct Known {
     Location location;
     Trouble trouble = Trouble::kNone;
+    Duration lag{};        // If it is kSlow.
+    bool is_dear = false;  // To make again, so its holder is waited for however slow it is.
   };
   struct Cut {
     Time since;
@@ -84,19 +84,21 @@ class Fetches {
   using Key = std::pair<Hash, TaskId>;
 
   void Begin(const Ref& ref, std::optional<std::uint8_t> relay);
-  void Queue(const Ref& guess, NodeId node);
+  void Queue(std::span<const Ref> guesses);
   void BeginGuesses();
-  // Begins the first of a node's guesses, unless it is no longer wanted or is now known to be elsewhere.
-  void BeginGuess(NodeId node, Source& source);
+  // Unless it is no longer wanted, or is now known to be elsewhere.
+  void BeginGuess(const Sources::Guess& guess);
+  // From then on the origin's blobs are asked for as if they were lost.
+  void PassOverIfSlow(const TaskId& origin);
   void SetSource(Fetch& fetch, std::optional<NodeId> node);
   // The origin or its nearest ancestor whose location is known and in good standing. Else the lead, with no task.
   Location NearestTo(const TaskId& origin) const;
-  void AdjustWindow(Duration took);
   void Ask(Fetch& fetch);
   void AskPeer(Fetch& fetch, NodeId peer);
   void SendWant(Fetch& fetch);
   void LoadFromOutside(Fetch& fetch, bool own_disk_only);
   void Follow(Fetch& fetch, const Hint& hint);
+  void OnLocated(Fetch& fetch, const Location& location);
   void OnDenied(Fetch& fetch);
   void CheckPromptness(Fetch& fetch);
   void OnFailure(Fetch& fetch, Trouble trouble);
@@ -107,11 +109,8 @@ class Fetches {
 
   Link& link_;
   std::map<Key, Fetch> active_;
-  std::map<NodeId, Source> sources_;
-  std::set<NodeId> ready_;  // Those with guesses, and room for a burst of them.
-  NodeId last_served_{};
-  std::size_t queued_guesses_ = 0;
-  double window_ = kFirstWindow;  // A guess begins only while fewer fetches than this are under way.
+  Sources sources_{link_};
+  Searches searches_;
   std::map<TaskId, Known> known_;
   std::map<NodeId, Cut> cuts_;
   std::deque<NodeId> lenders_;  // The next to relay comes first.

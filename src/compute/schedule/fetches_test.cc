@@ -33,7 +33,9 @@ class FetchesTest : public ::testing::Test {
         const Send* send = std::get_if<Send>(&effect);
         if (send == nullptr) continue;
         const Want& want = std::get<Want>(send->message.body);
-        const Location location{want.ref.origin, HolderOf(want.ref.origin.number()), 1};
+        const Location location = moved_.value_or(Location{want.ref.origin, HolderOf(want.ref.origin.number()), 1});
+        asked_of_lead_ += send->to == kLead ? 1 : 0;
+        serials_[want.ref.hash] = want.serial;
         send->to == kLead ? fetches_.OnHint({want.ref.hash, want.serial, Hint::Kind::kLocated, location})
                           : asked_[send->to].push_back(want.ref.hash);
       }
@@ -56,6 +58,9 @@ class FetchesTest : public ::testing::Test {
   Link link_{node_, {.lead = kLead}};
   Fetches fetches_{link_};
   std::map<NodeId, std::vector<Hash>> asked_;
+  std::size_t asked_of_lead_ = 0;
+  std::map<Hash, std::uint64_t> serials_;
+  std::optional<Location> moved_;  // What the lead says, in place of HolderOf.
 };
 
 TEST_F(FetchesTest, EveryGuessIsAskedForOnceAndNoHolderForManyAtATime) {
@@ -80,6 +85,42 @@ TEST_F(FetchesTest, LaterGuessesDoNotWaitForTheHolderOfEarlierOnes) {
   for (int turn = 0; turn < 5; ++turn) Answer(HolderOf(0));
   EXPECT_FALSE(asked_[HolderOf(1)].empty());
   EXPECT_FALSE(asked_[HolderOf(2)].empty());
+}
+
+TEST_F(FetchesTest, TheLeadIsAskedOnceForEachOrigin) {
+  GuessAll(40);
+  Deliver();
+  EXPECT_EQ(asked_of_lead_, kHolders);
+  for (std::uint32_t child = 0; child < kHolders; ++child) EXPECT_EQ(Answer(HolderOf(child)), 40);
+}
+
+TEST_F(FetchesTest, AHolderThatIsSilentOrLateLeavesTheOthersTheirWindows) {
+  GuessAll(2000);
+  Deliver();
+  for (int turn = 0; turn < 10; ++turn) {
+    EXPECT_EQ(Answer(HolderOf(2)), 64);
+    node_.now += std::chrono::milliseconds(300);
+    if (turn % 2 == 1) Answer(HolderOf(1));
+  }
+  EXPECT_LT(asked_[HolderOf(1)].size(), 32);
+}
+
+TEST_F(FetchesTest, GuessesThatARestartedHolderDeniesFollowADemandToTheNextHolder) {
+  GuessAll(30);
+  Deliver();
+  const auto deny_all = [&] {
+    for (const Hash& hash : std::exchange(asked_[HolderOf(0)], {})) {
+      fetches_.OnHint({hash, serials_.at(hash), Hint::Kind::kDenied});
+    }
+    Deliver();
+  };
+  deny_all();
+  EXPECT_EQ(asked_of_lead_, kHolders);
+  moved_ = {TaskId::Root().Child(0), NodeId{9}, 2};
+  fetches_.Demand(RefOf(0, 0));
+  Deliver();
+  deny_all();
+  EXPECT_EQ(Answer(NodeId{9}), 30);
 }
 
 TEST_F(FetchesTest, ADemandDoesNotWaitBehindGuesses) {

@@ -35,14 +35,18 @@ bool Lineage::Note(const Finished& finished, NodeId holder, bool preferred) {
   const Answer& answer = std::get<Answer>(finished.ending);
   const auto [entry, added] = family->records.try_emplace({index, finished.grants.size()}, answer, holder);
   Record& record = entry->second;
+  const Duration remake_time =
+      finished.data.reads_little && finished.took > Duration() ? finished.took : Duration::max();
   if (!added) {
     if (record.answer.fingerprint != answer.fingerprint) {
       AbortForDisagreement(finished.task);
       return false;
     }
     if (preferred) record = {record.answer, holder, record.generation + 1};
+    if (preferred) record.remake_time = remake_time;
     return true;
   }
+  record.remake_time = remake_time;
 
   if (!finished.grants.empty() && finished.grants.size() > family->grants[index].size()) {
     family->grants[index] = finished.grants;

@@ -38,6 +38,7 @@ class Lineage {
     bool spare = false;  // Kept for the holder's successor.
     bool is_restored =
         false;  // From a pack. So even if the holder is this node, it knows nothing of the task's children.
+    Duration remake_time = Duration::max();  // What it took, if it reads little. Otherwise there is no telling.
   };
 
   struct Family {

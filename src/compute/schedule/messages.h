@@ -133,7 +133,9 @@ struct DataUse {
   std::uint32_t bytes = 0;  // That it made, or read and no sibling on its node had just read.
   Duration waited{};        // For other nodes.
   TaskId parent;            // Its own, if that made most of what it read. A node of level 9 may name another task.
+  bool reads_little = false;  // Beside what it made. So to run it again would need next to nothing of other nodes.
   TINE_FIELDS(bytes, waited, parent)
+  TINE_ADDED_FIELDS(reads_little)
 };
 
 struct Finished {
@@ -314,7 +316,9 @@ struct Want {
   bool guess = false;  // No task has to have it, so no attempt is stopped for it.
   // The origin's child that waits for it, or whose descendant does. An attempt that has forked that child has made it.
   std::optional<std::uint32_t> reader;
+  Duration lag{};  // If `failed` is only slow: how long its blobs take. From level 11 on.
   TINE_FIELDS(ref, serial, via, via_ended, as_peer, failed, denied, relay, guess, reader)
+  TINE_ADDED_FIELDS(lag)
   bool Valid() const { return via.Contains(ref.origin); }
 };
 

@@ -90,7 +90,7 @@ class Lead : public ::testing::Test {
   std::shared_ptr<const ForkSpec> fork_;
 };
 
-TEST_F(Lead, OnlyShortTasksWithLittleDataWhoseSiblingsHaveWaitedGiveUpTheirSlotsAtOnce) {
+TEST_F(Lead, OnlyShortTasksWhoseSiblingsHaveWaitedGiveUpTheirSlotsAtOnce) {
   Fork(100);
   Await(0, 100);
   StartAttempt latest = Take<StartAttempt>().at(0);
@@ -104,7 +104,8 @@ TEST_F(Lead, OnlyShortTasksWithLittleDataWhoseSiblingsHaveWaitedGiveUpTheirSlots
   };
   EXPECT_FALSE(after_ten(50ms, 1ms, 1 << 20));
   EXPECT_TRUE(after_ten(50ms, 40ms, 1 << 20));
-  EXPECT_FALSE(after_ten(50ms, 40ms, 8 << 20));
+  EXPECT_TRUE(after_ten(50ms, 40ms, 8 << 20));
+  EXPECT_TRUE(after_ten(900ms, 850ms, 8 << 20));
   EXPECT_FALSE(after_ten(5s, 4s, 1 << 20));
 }
 

@@ -14,8 +14,6 @@ constexpr std::size_t kMostDeepChains = 4;
 constexpr std::size_t kMostCriticalAttempts = 2048;
 // To all of a fork's homes together. It takes about as long as the round trips that it saves.
 constexpr std::uint64_t kMostBytesSentAhead = 4 << 20;
-// A task with more data waits for bandwidth. Others beside it would only be taken from the nodes that have theirs.
-constexpr std::uint32_t kMostBytesOfLightTask = 2 << 20;
 constexpr Duration kLongestUsualFetch = std::chrono::seconds(2);
 constexpr Duration kMostWork = std::chrono::days(30);  // Whatever another node says, no sum overflows.
 
@@ -504,7 +502,7 @@ bool Tasks::Throttled() const {
   const std::size_t ancestors =
       forks_.DeepestPending().value_or(0) * std::min<std::size_t>(options.slots, kMostDeepChains);
   return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts + ancestors ||
-         claims_.AreTooManyFetching() || forks_.ready_bytes() > options.result_bytes;
+         claims_.AreTooManyFetching(fetches_.AreLinksFull()) || forks_.ready_bytes() > options.result_bytes;
 }
 
 bool Tasks::IsExpected(const TaskId& task) const {
@@ -612,8 +610,7 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
       task,     claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending),
       cost.wall};
   finished.data = cost.data;
-  const bool waited_for_round_trips = cost.data.bytes <= kMostBytesOfLightTask;
-  claims_.ObserveTime(*claim.family, cost.wall, waited_for_round_trips ? cost.data.waited : Duration());
+  claims_.ObserveTime(*claim.family, cost.wall, cost.data.waited);
   spares_.OnFinished(finished, cost);
   const Answer* answer = std::get_if<Answer>(&finished.ending);
   if (answer != nullptr && !answer->needs_heap && copies_.StateOf(task) != CheckpointCopies::State::kNotTaken) {

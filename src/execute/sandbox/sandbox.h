@@ -105,6 +105,9 @@ class Sandbox {
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
   Result<Stop> Continue();                   // After a PageFault, a TimerExpired, or a Tracer's trap.
 
+  // After a PageFault. The program may change them at any time.
+  const monitor::Registers& registers_at_fault() const { return control().registers; }
+
   // After a GateCall. It can be answered later, whatever has run since: the next Return() after SetCaller is to it.
   const monitor::Caller& caller() const { return control().caller; }
   void SetCaller(const monitor::Caller& caller);

@@ -17,6 +17,10 @@ tine_test(task
           kept_slabs_test.cc pager_test.cc private_blocks_test.cc
   LINKS tine_specimen)
 
+# Reading ahead to the end of a loop.
+target_sources(tine_task PRIVATE loop_ends.cc)
+target_sources(task_test PRIVATE loop_ends_test.cc)
+
 # Finding where children should run.
 target_sources(tine_task PRIVATE scout.cc)
 

@@ -32,6 +32,14 @@ std::uint64_t Excess(std::uint64_t bytes, std::uint64_t allowed_bytes) {
   return bytes - std::min(bytes, allowed_bytes);
 }
 
+Touch TouchOf(const Sandbox& sandbox, Address address, bool write) {
+  const monitor::Registers& registers = sandbox.registers_at_fault();
+  Touch touch{{registers[REG_RIP], write}, address};
+  static_assert(REG_R8 == 0 && REG_RSP == 15);
+  std::copy_n(registers.values, touch.registers.size(), touch.registers.begin());
+  return touch;
+}
+
 // Of blocks that are added in order.
 struct LongestRun {
   void Add(BlockIndex block) {
@@ -48,7 +56,7 @@ struct LongestRun {
 }  // namespace
 
 Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map,
-             std::uint64_t window_bytes)
+             std::uint64_t window_bytes, LoopEnds& loop_ends)
     : sandbox_(sandbox),
       budget_(budget),
       blobs_(blobs),
@@ -56,7 +64,7 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
       readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 2}),
       writable_(sandbox, budget, blobs.cache().spares(), window_bytes / 2),
       private_(sandbox, budget, window_bytes / 2),
-      prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {
+      prefetcher_(*this, blobs, map, loop_ends, window_bytes, budget.limit_bytes()) {
   sandbox.set_audit([this](bool is_settled) { return Audit(is_settled); });
   sandbox.SetMostUnauditedBytes(std::min(window_bytes / 2, budget.limit_bytes() / kShareOfMemoryUnaudited));
 }
@@ -206,7 +214,9 @@ Result<bool> Pager::Fault(Address address, Access access) {
   }
   // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
   readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
-  TRY(prefetcher_.OnFault(block, RunBelow(block)));
+  const bool is_by_program = access <= Access::kWrite && !is_mark;
+  TRY(prefetcher_.OnFault(block, RunBelow(block),
+                          is_by_program ? std::optional(TouchOf(sandbox_, address, write)) : std::nullopt));
   const bool is_usual_slab = std::ranges::binary_search(usual_slabs_, ReadableBlocks::GroupOf(block));
   const bool wants_slab = write && (is_usual_slab || TRY(IsFrontOfFreshFill(block)));
   if (wants_slab && !budget_.IsMuchPinned() && TRY(TryMapSlab(block))) return true;

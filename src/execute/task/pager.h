@@ -20,7 +20,8 @@ namespace tine {
 // What is mapped, read ahead or evicted depends on the host and on earlier tasks. Nothing that the Pager returns does.
 class Pager final : private Prefetcher::Window {
  public:
-  Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
+  Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes,
+        LoopEnds& loop_ends);
   ~Pager() { sandbox_.set_audit(nullptr); }
 
   // Forgets the last task, however it ended. `workspace` is at `snapshot`. The root has no `writes`. Both must stay

@@ -222,7 +222,7 @@ Result<bool> Pager::MapWithoutEvicting(BlockIndex block, bool needs_slot) {
   readable_.SetMostMappings(MostMappings() / 8 * 7 - MappingsToWrite());
   const std::optional<Leaf> source = needs_slot ? std::nullopt : TRY(SourceOf(block));
   if (source) {
-    TRY(prefetcher_.OnFault(block, RunBelow(block)));
+    TRY(prefetcher_.OnFault(block, RunBelow(block), /*touch=*/std::nullopt));
     TRY(MapRunToRead(block, *source));
     return true;
   }

@@ -22,18 +22,20 @@ BlockIndex Mirror(BlockIndex block) { return kLastBlock - std::to_underlying(blo
 
 }  // namespace
 
-Prefetcher::Prefetcher(Window& window, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes,
-                       std::uint64_t node_bytes)
+Prefetcher::Prefetcher(Window& window, AttemptBlobs& blobs, const AddressMap& map, LoopEnds& loop_ends,
+                       std::uint64_t window_bytes, std::uint64_t node_bytes)
     : window_(window),
       blobs_(blobs),
       map_(map),
       most_blocks_for_root_(std::min(node_bytes / 16, kMostBytesAheadOfRoot) / kBlockBytes),
+      loops_(loop_ends, [&window](BlockIndex block) { return window.IsMapped(block); }),
       up_(MostBlocksAhead(window_bytes)),
       down_(MostBlocksAhead(window_bytes)),
       islands_(MostBlocksAhead(window_bytes)),
       around_(node_bytes / 4 * 3) {}
 
 void Prefetcher::Begin(const Workspace& workspace, std::size_t depth) {
+  loops_.EndScans();
   workspace_ = &workspace;
   depth_ = depth;
   const std::uint32_t siblings = blobs_.siblings_here();
@@ -48,6 +50,7 @@ void Prefetcher::Begin(const Workspace& workspace, std::size_t depth) {
 }
 
 void Prefetcher::Forget() {
+  loops_.EndScans();
   up_.Forget();
   down_.Forget();
   islands_.Forget();
@@ -55,29 +58,34 @@ void Prefetcher::Forget() {
   awaiting_recipes_.clear();
 }
 
-Result<> Prefetcher::OnFault(BlockIndex block, std::uint32_t run) {
-  if (has_peers_) TRY(FollowOtherWays(block, run));
-  return FollowScanUp(block, run);
+Result<> Prefetcher::OnFault(BlockIndex block, std::uint32_t run, const std::optional<Touch>& touch) {
+  if (!has_peers_) return FollowScanUp(block, run, std::nullopt);
+  TRY(Want(block));
+  const bool is_miss = !blobs_.AreHere(wanted_);
+  const std::optional<BlockIndex> last = touch ? loops_.OnFault(*touch, is_miss) : std::nullopt;
+  TRY(FollowOtherWays(block, run, last, is_miss));
+  return FollowScanUp(block, run, last);
 }
 
-Result<> Prefetcher::FollowScanUp(BlockIndex block, std::uint32_t run) {
-  const Blocks blocks = up_.OnFault(block, run);
+Result<> Prefetcher::FollowScanUp(BlockIndex block, std::uint32_t run, std::optional<BlockIndex> last) {
+  const Blocks blocks = up_.OnFault(block, run, last ? std::optional(std::max(*last, block)) : std::nullopt);
   TRY(Want(blocks));
   AskForWanted();
   // The next leaves too, or else the wait for them would be behind all these blocks, and leave the link idle.
-  if (blocks.end < block + kFewestBlocksForLeaves || map_.KindOf(block, depth_) != Kind::kWorkspace) return {};
+  if (blocks.end < block + kFewestBlocksForLeaves || (last && *last < blocks.end)) return {};
+  if (map_.KindOf(block, depth_) != Kind::kWorkspace) return {};
   return workspace_->PrefetchLeaves(blocks.end, blocks.end + Blocks{block, blocks.end}.size());
 }
 
-Result<> Prefetcher::FollowOtherWays(BlockIndex block, std::uint32_t run) {
-  TRY(Want(block));
-  const bool is_miss = !blobs_.AreHere(wanted_);
+Result<> Prefetcher::FollowOtherWays(BlockIndex block, std::uint32_t run, std::optional<BlockIndex> last,
+                                     bool is_miss) {
   for (const BlockIndex awaiting : std::exchange(awaiting_recipes_, {})) TRY(Want(awaiting));
 
   std::uint32_t run_above = 0;
   while (run == 0 && run_above < kFewestBlocksForLeaves && window_.IsMapped(block + (run_above + 1))) ++run_above;
   // One neighbour above is as likely to be another task's piece.
-  const Blocks mirrored = down_.OnFault(Mirror(block), run_above > 1 ? run_above : 0);
+  const Blocks mirrored = down_.OnFault(Mirror(block), run_above > 1 ? run_above : 0,
+                                        last ? std::optional(Mirror(std::min(*last, block))) : std::nullopt);
   for (BlockIndex next = mirrored.begin; next < std::min(mirrored.end, kLastBlock); ++next) TRY(Want(Mirror(next)));
 
   if (map_.KindOf(block, depth_) == Kind::kWorkspace) {

@@ -4,6 +4,7 @@
 #include "execute/task/address_map.h"
 #include "execute/task/attempt_blobs.h"
 #include "execute/task/island_scan.h"
+#include "execute/task/loop_ends.h"
 #include "execute/task/read_around.h"
 
 namespace tine {
@@ -23,21 +24,21 @@ class Prefetcher final : private IslandScan::Memory {
     ~Window() = default;
   };
 
-  Prefetcher(Window& window, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes,
-             std::uint64_t node_bytes);
+  Prefetcher(Window& window, AttemptBlobs& blobs, const AddressMap& map, LoopEnds& loop_ends,
+             std::uint64_t window_bytes, std::uint64_t node_bytes);
 
   // For each task. `workspace` must stay valid until the next call.
   void Begin(const Workspace& workspace, std::size_t depth);
   // What was asked for may no longer be what the blocks hold.
   void Forget();
-  // Before the block is mapped. The task has the `run` blocks just below it.
-  Result<> OnFault(BlockIndex block, std::uint32_t run);
+  // Before the block is mapped. The task has the `run` blocks just below it. No touch, if it is the node that reads.
+  Result<> OnFault(BlockIndex block, std::uint32_t run, const std::optional<Touch>& touch);
 
  private:
   using Blocks = ReadAhead::Blocks;
 
-  Result<> FollowScanUp(BlockIndex block, std::uint32_t run);
-  Result<> FollowOtherWays(BlockIndex block, std::uint32_t run);
+  Result<> FollowScanUp(BlockIndex block, std::uint32_t run, std::optional<BlockIndex> last);
+  Result<> FollowOtherWays(BlockIndex block, std::uint32_t run, std::optional<BlockIndex> last, bool is_miss);
   // Adds to `wanted_` what these are made of.
   Result<> Want(Blocks blocks);
   Result<> Want(BlockIndex block);
@@ -50,6 +51,7 @@ class Prefetcher final : private IslandScan::Memory {
   AttemptBlobs& blobs_;
   const AddressMap& map_;
   const std::uint32_t most_blocks_for_root_;
+  LoopWatch loops_;
   ReadAhead up_;
   ReadAhead down_;  // It sees the blocks in a mirror.
   IslandScan islands_;

@@ -15,14 +15,15 @@ std::uint32_t Distance(BlockIndex from, BlockIndex to) { return std::to_underlyi
 
 }  // namespace
 
-ReadAhead::Blocks ReadAhead::OnFault(BlockIndex block, std::uint32_t run) {
-  if (run == 0) return {block, block};
+ReadAhead::Blocks ReadAhead::OnFault(BlockIndex block, std::uint32_t run, std::optional<BlockIndex> last) {
+  if (last ? *last == block : run == 0) return {block, block};
   Scan& scan = ScanAt(block, run);
   scan.last_fault = block;
+  if (last) scan.likely_end = *last + 1;
   const bool is_longer = block >= scan.likely_end;
   const std::uint32_t covered = Distance(is_longer ? scan.likely_end - 1 : scan.begin, block);
   const std::uint32_t earned =
-      scan.is_regular && !is_longer && covered > 1
+      last || (scan.is_regular && !is_longer && covered > 1)
           ? Distance(block, scan.likely_end)
           : std::min(covered, kFirstBlocks) + (most_blocks_alone_ ? covered : covered / kCoveredPerBlockAhead);
   const std::uint32_t ahead = std::min(earned, most_blocks_alone_.value_or(most_blocks_));

@@ -31,7 +31,8 @@ class ReadAhead {
   void SetAlone(std::optional<std::uint32_t> most_blocks) { most_blocks_alone_ = most_blocks; }
 
   // The task has faulted on `block`, and has the `run` blocks just below it. Returns those to ask for, each only once.
-  Blocks OnFault(BlockIndex block, std::uint32_t run);
+  // If the scan's `last` block is known, it looks as far ahead as it may at once, and no further than that.
+  Blocks OnFault(BlockIndex block, std::uint32_t run, std::optional<BlockIndex> last = std::nullopt);
   // What was asked for may no longer be what the blocks hold.
   void Forget() { scans_.clear(); }
 

@@ -20,6 +20,8 @@ class SharedImages;
 std::shared_ptr<SharedImages> MakeSharedImages();
 class InlineResults;
 std::shared_ptr<InlineResults> MakeInlineResults();
+class LoopEnds;
+std::shared_ptr<LoopEnds> MakeLoopEnds();
 
 // What a node has set up for a run. It must outlive the run's Runners.
 struct RunContext {
@@ -37,6 +39,7 @@ struct RunContext {
   // In a replay: an output of that test's that the run still has, by its name in the record.
   std::function<std::optional<FileRef>(const TaskId&, const std::string&)> saved_output = nullptr;
   CommandDebugger* command_debugger = nullptr;  // In place of an inspector, for a command or a step.
+  std::shared_ptr<LoopEnds> loop_ends = MakeLoopEnds();
 };
 
 // Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its

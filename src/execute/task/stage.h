@@ -17,7 +17,7 @@ struct Stage {
         sandbox(std::move(process)),
         blobs(run.cache),
         trees(blobs),
-        pager(*sandbox, run.cache.account().budget(), blobs, map, run.window_bytes) {}
+        pager(*sandbox, run.cache.account().budget(), blobs, map, run.window_bytes, *run.loop_ends) {}
 
   const RunContext& context;
   AddressMap map;

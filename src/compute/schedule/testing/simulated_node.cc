@@ -303,6 +303,7 @@ void SimulatedNode::Serve(Attempt& attempt, const Ending& ending) {
   const AttemptId id = attempt.id;
   if (std::holds_alternative<Answer>(ending)) world_.job(id.run).finished_on[id.task] = id_;
   const Duration took = world_.now() - attempt.started;
+  attempt.data.reads_little = attempt.data.bytes == 0;
   const Cost cost{.wall = took,
                   .cpu = took,
                   .faulted_bytes = attempt.scanned_bytes,
