@@ -60,3 +60,8 @@ Our wrong guess was that a task is long if none has *ended* for 6 ms. The first 
 - Forks with reducers, or of over 256 children, are never inline; nor is a task that draws random numbers or reads an input's address. Under a `timeout`, nor are the children of a task that has outlasted its first slice, which [a test's first join ends](bugs/H770-a-loop-of-joins-outlasts-its-timeout.md); nor any, if it is under a second.
 - `quick_joins`, the held lanes, `RunIfAwaited` and the pager's cases for an only child were to be deleted. They stay: promoted tasks use the first three to stay on the node that has their results, and the last decides the digests of earlier rules.
 - `stats.attempts` counts each inline task once, and may miss a retry in a tree.
+
+## Trees whose tasks allocate
+
+**The question:** a lopsided tree of 200,000 tasks of 0.3 ms took ten times its bound on one machine of 8 cores. Which costs does it have there? Changes of mapping cost far more on such a virtual machine than on our host, whose other load
+also moves a run's processor time by a sixth. One quiet machine of that kind answers it.

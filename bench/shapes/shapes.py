@@ -49,6 +49,7 @@ TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
 NESTED = ("sort", "loops", "rounds", "fibonacci", "queens")
 TREES = ("bisect", "halves", "containers", "search", "merge", "clocks", "quarters")
+SMALL_TREES = ("best", "count", "explore", "fill", "grow", "tally")
 
 
 def families(scale):
@@ -69,6 +70,7 @@ def families(scale):
         "depths": [Case(f"depth-{depth}", "lopsided.cc", (depth,), {"depth": depth}) for depth in DEPTHS],
         "nested": [Case(name, "nested.cc", (name, scale)) for name in NESTED],
         "trees": [Case(name, "trees.cc", (name, scale)) for name in TREES],
+        "small-trees": [Case(f"small-{name}", "small_trees.cc", (name, round(200_000 * scale))) for name in SMALL_TREES],
     }
 
 

@@ -29,6 +29,21 @@ Word Churn(Word x, Word turns) {
   return x;
 }
 
+// The sum of what f returns. The stand-in's parallel_for starts a thread for each core, which a recursion cannot
+// afford.
+Word SumOf(std::size_t count, auto f, [[maybe_unused]] bool by_reducer) {
+  Word sum = 0;
+#ifdef ON_THREADS
+  std::vector<tine::Task<Word>> tasks;
+  for (std::size_t i = 0; i < count; ++i) tasks.push_back(tine::fork([&f, i] { return f(i); }));
+  for (auto& task : tasks) sum += task.join();
+#else
+  if (by_reducer) tine::parallel_for(count, [&](std::size_t i) { sum += f(i); }, {.reduce = {tine::sum(sum)}});
+  if (!by_reducer) tine::parallel_for(count, f);
+#endif
+  return sum;
+}
+
 // From 55 to 85% of them, and at least one for each side.
 Word LargerPart(Word seed, Word count) { return std::clamp<Word>(count * (55 + (Mix(seed) % 31)) / 100, 1, count - 1); }
 
@@ -73,11 +88,13 @@ std::string Explore(std::vector<Word> path, Word tasks) {
     shares.push_back(rest == 1 || shares.size() == 3 ? rest : LargerPart(seed + rest, rest));
   }
   std::vector<std::string> found(shares.size());
-  tine::parallel_for(shares.size(), [&](std::size_t i) {
+  const auto explore = [&](std::size_t i) {
     std::vector<Word> longer = path;
     longer.push_back(Mix(seed + i));
     found[i] = Explore(std::move(longer), shares[i]);
-  });
+    return Word{0};
+  };
+  SumOf(shares.size(), explore, /*by_reducer=*/false);
   found.push_back(std::ranges::min(words));
   return std::ranges::min(found);
 }
@@ -96,28 +113,43 @@ std::unique_ptr<Node> Grow(Word seed, Word tasks) {
   node->value = steps.back();
   if (tasks < 3) return node;
   const Word larger = LargerPart(seed, tasks - 1);
-  auto left = tine::fork([&] { node->left = Grow(seed + 1, larger); });
-  auto right = tine::fork([&] { node->right = Grow(seed + 2, tasks - 1 - larger); });
-  left.join();
-  right.join();
+  auto left = tine::fork([&] { return Grow(seed + 1, larger); });
+  auto right = tine::fork([&] { return Grow(seed + 2, tasks - 1 - larger); });
+  node->left = left.join();
+  node->right = right.join();
   return node;
 }
 
 Word Sum(const Node* node) { return node ? Mix(node->value + Sum(node->left.get())) + Sum(node->right.get()) : 0; }
 
 // Leaves fill a hash table, and write their cell of the root's array. Totals come up by a reducer.
-void Tally(std::vector<Word>& cells, Word first, Word count, Word& total) {
+Word Tally(std::vector<Word>& cells, Word first, Word count) {
   if (count == 1) {
     std::unordered_map<Word, Word> table;
     for (Word i = 0; i < 1500; ++i) table[Mix(first + i) % 1000] += i;
-    total += cells[first] = Churn(table.size(), 250'000) % 1000;
-    return;
+    return cells[first] = Churn(table.size(), 250'000) % 1000;
   }
   const Word larger = LargerPart(first + count, count);
   const auto side = [&](std::size_t i) {
-    i == 0 ? Tally(cells, first, larger, total) : Tally(cells, first + larger, count - larger, total);
+    return i == 0 ? Tally(cells, first, larger) : Tally(cells, first + larger, count - larger);
   };
-  tine::parallel_for(2, side, {.reduce = {tine::sum(total)}});
+  return SumOf(2, side, /*by_reducer=*/true);
+}
+
+// Leaves fill up to 300 KB of tables, and a text.
+std::string Fill(Word seed, Word tasks) {
+  if (tasks < 3) {
+    std::vector<Word> table(8000 + (Mix(seed) % 24'000));
+    std::vector<std::uint32_t> hits;
+    for (Word& each : table) each = seed = Mix(seed);
+    for (Word i = 0; i < 12'000; ++i) hits.push_back(table[(seed = Churn(seed, 15)) % table.size()]);
+    return "the leaf found " + std::to_string(std::ranges::max(hits));
+  }
+  const Word larger = LargerPart(seed, tasks - 1);
+  auto left = tine::fork([=] { return Fill(Mix(seed + 1), larger); });
+  auto right = tine::fork([=] { return Fill(Mix(seed + 2), tasks - 1 - larger); });
+  const std::string first = left.join();
+  return std::min(first, right.join());
 }
 
 Word Digest(const auto& values) {
@@ -126,8 +158,7 @@ Word Digest(const auto& values) {
 
 Word TallyAll(Word tasks) {
   std::vector<Word> cells(tasks / 2);
-  Word total = 0;
-  Tally(cells, 0, cells.size(), total);
+  const Word total = Tally(cells, 0, cells.size());
   return Digest(cells) + total;
 }
 
@@ -140,8 +171,9 @@ int main(int argc, char** argv) {
   if (name == "best") checksum = Digest(Best(1, tasks));
   if (name == "count") checksum = Count(1, tasks);
   if (name == "explore") checksum = Digest(Explore({}, tasks));
+  if (name == "fill") checksum = Digest(Fill(1, tasks));
   if (name == "grow") checksum = Sum(Grow(1, tasks).get());
   if (name == "tally") checksum = TallyAll(tasks);
-  if (checksum == 0) return std::fputs("usage: small_trees best|count|explore|grow|tally [TASKS]\n", stderr), 2;
+  if (checksum == 0) return std::fputs("usage: small_trees best|count|explore|fill|grow|tally [TASKS]\n", stderr), 2;
   std::printf("%016lx\n", checksum);
 }

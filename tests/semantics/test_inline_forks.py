@@ -57,6 +57,35 @@ def test_trees_with_caps_have_one_answer_whatever_the_heartbeat(seed, tine, comp
         assert tine.run("--seed", 1, program, "--", seed, env=beat).answer == expected.answer, beat
 
 
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + 8))
+def test_trees_with_reducers_have_one_answer_and_replay_whatever_the_heartbeat(seed, tine, compile_program):
+    job = ("--seed", 1, "--slots", 2, compile_program(FOREST.with_name("reducing_forest.cc")), "--", seed, *["conflict"] * (seed % 2))
+    expected = tine.run(*job, env=NEVER)
+    assert expected.result["status"] in ("ok", "conflict"), expected
+    for beat in (TINY, SMALL, {}, HUGE):
+        outcome = tine.run(*job, env=beat)
+        assert outcome.answer == expected.answer, beat
+        for step in tine.steps(outcome.result["run"]) if beat in (SMALL, HUGE) else ():
+            if step["task"].count(".") == 1:
+                tine.check("replay", outcome.result["run"], "--task", step["task"])
+
+
+def test_forks_with_small_reducers_run_inline(tine, compile_program):
+    source = """
+    #include <tine/tine.h>
+    #include <cstdio>
+    long leaves = 0;
+    void Walk(int depth) {
+      if (depth == 0) return void(++leaves);
+      tine::parallel_for(2, [=](auto) { Walk(depth - 1); }, {.reduce = {tine::sum(leaves)}});
+    }
+    int main() { Walk(6), printf("%ld\\n", leaves); }"""
+    outcome = tine.run(compile_program(source), env=HUGE)
+    assert outcome.stdout == "64\n", outcome
+    path = json.loads(tine.check("profile", outcome.result["run"], "--json"))["critical_path"]["longest"]
+    assert all(each["task"].count(".") < 2 for each in path)
+
+
 @pytest.mark.parametrize("beat", [NEVER, {}, HUGE], ids=["never", "usual", "always"])
 def test_processor_time_leaves_out_inline_children(beat, tine, compile_program):
     outcome = tine.run(compile_program(FOREST.with_name("capped_forest.cc")), "--", 0, "alarm", env=beat)

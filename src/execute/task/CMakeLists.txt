@@ -6,7 +6,7 @@ tine_library(task
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_judge tine_sandbox tine_tool tine_workspace)
 target_sources(tine_task PRIVATE attempt_outbox.cc clock_lease.cc outbox.cc rollback.cc tool_calls.cc)
-target_sources(tine_task PRIVATE file_calls.cc fork_calls.cc heartbeat.cc inline_forks.cc inline_results.cc inline_window.cc undo_log.cc)
+target_sources(tine_task PRIVATE file_calls.cc fork_calls.cc heartbeat.cc inline_forks.cc inline_reducers.cc inline_results.cc inline_window.cc undo_log.cc)
 target_sources(tine_task PRIVATE block_scan.cc kept_slabs.cc pager_slabs.cc scratch_slabs.cc)
 target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint.cc checkpoint_codec.cc pager_checkpoint.cc)
 target_sources(tine_task PRIVATE checkpoint_series.cc checkpoint_thinning.cc series_keeper.cc task_position.cc)

@@ -19,7 +19,7 @@ constexpr std::size_t kMostSteps = 1 << 17;
 
 bool MayBeInline(const abi::Fork& fork, std::size_t depth) {
   return fork.count > 0 && fork.count <= kMostChildrenOfFork && fork.first_child < kMostForked &&
-         fork.reducers.size == 0 && depth < abi::kMaxDepth;
+         depth < abi::kMaxDepth;
 }
 
 // An inline task makes none, since nobody could find them.
@@ -197,7 +197,12 @@ void InlineForks::TakeWrites(const RangeSet* wanted) {
 
 Result<> InlineForks::OpenFork(const abi::Fork& call) {
   if (!MayBeInline(call, task().id.depth()) || call.first_child < task().forked) throw Promotion();
-  RangeSet keep = TRY(host_.guest.ReadRanges(TRY(Prepared(call.keep))));
+  TRY(Prepared(call.keep));
+  TRY(Prepared(call.reducers));
+  ForkSpec spec = TRY(ReadFork(host_.guest, host_.stage.map, task().id, call));
+  InlineReducers reducers(std::move(spec.reducers));
+  RangeSet keep = spec.keep.Without(reducers.places());
+  if (!reducers.are_small()) throw Promotion();
   TRY(Prepare({.address = abi::kUnusedHeap, .size = sizeof(abi::UnusedHeap)}));
   RangeSet closed = TRY(ReadUnusedHeap(host_.guest));
   // The window can hide only what the host could not reach.
@@ -208,6 +213,7 @@ Result<> InlineForks::OpenFork(const abi::Fork& call) {
   parent.nested_forks.set_max_ticks(call.max_ticks);
   parent.forks.push_back({.call = call,
                           .keep = std::move(keep),
+                          .reducers = std::move(reducers),
                           .reach = {.depth = parent.reach.depth + 1, .closed = std::move(closed)},
                           .digest = parent.digest,
                           .position = log_.end(),
@@ -232,6 +238,8 @@ Result<std::optional<Stop>> InlineForks::Join(const abi::Join& join) {
   task().joining = &fork;
   task().caller = sandbox_.caller();
   log_.RollBack(fork.position);
+  task().identities = log_.end();
+  if (!TRY(fork.reducers.ShowIdentities(log_))) throw Promotion();
   return GoOnJoining();
 }
 
@@ -242,7 +250,7 @@ Result<std::optional<Stop>> InlineForks::GoOnJoining() {
   while (parent.ended.size() < parent.join.count) {
     const auto index = static_cast<std::uint32_t>(fork.next + parent.ended.size());
     TaskId id = parent.id.Child(static_cast<std::uint32_t>(fork.call.first_child) + index);
-    const Hash digest = FirstDigestOfChild(fork.digest, index);
+    const Hash digest = FirstDigestOfChild(fork.digest, index, fork.reducers.all());
     if (const auto known = known_.find(id); known != known_.end()) {
       if (!known->second) throw Promotion();
       std::unique_ptr<InlineResult> result = std::move(known_.extract(known).mapped());
@@ -255,6 +263,7 @@ Result<std::optional<Stop>> InlineForks::GoOnJoining() {
     return TRY(sandbox_.Enter(host_.stage.context.program->descriptor().start_child, abi::StackAt(fork.reach.depth).end,
                               fork.call.argument, index));
   }
+  log_.Unwind(parent.identities, {});
   log_.RollForward(fork.position);
   window_.SetReach(parent.reach);
   const std::uint64_t size_bytes = TRY(MergeEnded());
@@ -269,27 +278,47 @@ Result<std::uint64_t> InlineForks::MergeEnded() {
   for (UndoLog::Merger merger(log_, fork.position, std::span(parent.frees).subspan(fork.earlier_frees));
        Child & child : parent.ended) {
     const TaskResult& result = child.result->rest;
-    for (const auto& [block, line] : child.result->lines) {
+    const std::vector<ResultLine> plain = fork.reducers.all().empty()
+                                              ? std::vector<ResultLine>()
+                                              : fork.reducers.WithoutContributions(child.result->lines);
+    const std::span<const ResultLine> lines = fork.reducers.all().empty() ? child.result->lines : plain;
+    for (const auto& [block, line] : lines) {
       parent.merged.Add(block, std::popcount(line.stored | line.changed));
     }
     parent.steps += result.transcript.steps.size() + 1;
     parent.nested_forks.Add(result);
     if (!parent.merged.is_little() || parent.nested_forks.are_too_many() || parent.steps > kMostSteps ||
         parent.frees.size() > kMostFrees || parent.picks.Collide(result.picks, fork.call.first_child) ||
-        !TRY(merger.Merge(child.result->lines, result.frees))) {
+        !TRY(merger.Merge(lines, result.frees))) {
       throw Promotion();
     }
     for (const Range& blocks : result.picks.ranges) parent.picks.Add(blocks, parent.forked);
     parent.frees.insert(parent.frees.end(), result.frees.begin(), result.frees.end());
     if (!result.message.empty()) AddReport(reports, fork.next, abi::JoinReport::kMessage, result.message);
     child.digest = parent.digest = ChainDigest(parent.digest, HashOfJoin(child.id, /*conflicted=*/false, result));
-    parent.output.emplace_back(std::move(child));
     ++fork.next;
   }
+  TRY(Reduce());
+  std::ranges::move(parent.ended, std::back_inserter(parent.output));
   parent.ended.clear();
   if (fork.next == fork.call.count) parent.forks.erase(FindFork(fork.call.first_child));
   if (reports.size() <= parent.join.room.size) TRY(Write(parent.join.room.address, reports));
   return parent.answer.emplace(std::move(reports)).size();
+}
+
+Result<> InlineForks::Reduce() {
+  const Fork& fork = *task().joining;
+  const RangeSet& places = fork.reducers.places();
+  if (places.ranges.empty()) return {};
+  const auto is_a_place = [&](const Freed& freed) { return !places.Overlapping(freed.bytes).empty(); };
+  if (log_.HasMerged(places, fork.position) ||
+      std::ranges::any_of(std::span(task().frees).subspan(fork.earlier_frees), is_a_place)) {
+    throw Promotion();
+  }
+  for (const Child& child : task().ended) {
+    if (!TRY(fork.reducers.Combine(child.result->lines, log_))) throw Promotion();
+  }
+  return {};
 }
 
 Result<> InlineForks::OpenHeap(abi::Array<abi::Protection> protections) {
@@ -339,7 +368,8 @@ Result<> InlineForks::Transcribe(const Task& task, Transcriber& transcriber) con
 Result<> InlineForks::FinishChild(const RangeSet& dropped, TaskResult result) {
   Task& parent = tasks_[tasks_.size() - 2];
   const RangeSet keep = parent.joining->keep.Without(dropped);
-  TakeWrites(&keep);
+  const RangeSet wanted = keep.With(parent.joining->reducers.places());
+  TakeWrites(&wanted);
   Task& child = task();
   if (!child.output.empty()) {
     NoBlobs blobs(child.id);
@@ -350,7 +380,7 @@ Result<> InlineForks::FinishChild(const RangeSet& dropped, TaskResult result) {
   FreeLog freed;
   for (const Freed& each : child.frees) freed.Add(each);
   result.frees = freed.Within(keep);
-  std::vector<ResultLine> lines = log_.Unwind(child.begin, keep);
+  std::vector<ResultLine> lines = log_.Unwind(child.begin, wanted);
   if (!lines.empty()) result.digest = child.digest;
   parent.ended.push_back(
       {.id = std::move(child.id),

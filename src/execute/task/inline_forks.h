@@ -7,6 +7,7 @@
 
 #include "execute/task/guest_memory.h"
 #include "execute/task/heartbeat.h"
+#include "execute/task/inline_reducers.h"
 #include "execute/task/inline_results.h"
 #include "execute/task/nested_forks.h"
 #include "execute/task/picks.h"
@@ -38,7 +39,8 @@ class InlineForks {
  private:
   struct Fork {
     abi::Fork call;
-    RangeSet keep;
+    RangeSet keep;  // Less the reducers' places.
+    InlineReducers reducers;
     InlineWindow::Reach reach;  // Of its children, as they start.
     Hash digest;
     UndoLog::Position position = 0;
@@ -73,6 +75,7 @@ class InlineForks {
     // While it joins.
     abi::Join join{};
     Fork* joining = nullptr;
+    UndoLog::Position identities = 0;
     std::vector<Child> ended;
     monitor::Caller caller;
   };
@@ -98,6 +101,7 @@ class InlineForks {
   Result<> OpenFork(const abi::Fork& call);
   std::vector<Fork>::iterator FindFork(std::uint64_t first_child);
   Result<std::uint64_t> MergeEnded();
+  Result<> Reduce();
   Result<> OpenHeap(abi::Array<abi::Protection> protections);
   Result<> Free(abi::Array<abi::Range> allocations);
   void TakeWrites(const RangeSet* wanted = nullptr);

@@ -29,7 +29,8 @@ std::size_t BytesOf(const std::unique_ptr<InlineResult>& result) {
 Result<std::optional<TaskResult>> InlineResult::ToTaskResult(const TaskSpec& task, const Workspace& workspace) const {
   std::map<BlockIndex, std::vector<WrittenLine>> by_block;
   for (const auto& [block, line] : lines) by_block[block].push_back(line);
-  WriteSet writes(workspace, task.fork->snapshot, task.fork->keep, {}, task.fork->count);
+  WriteSet writes(workspace, task.fork->snapshot, task.fork->keep, task.fork->reducers, task.fork->count);
+  writes.Drop({});
   for (auto& [block, some] : by_block) {
     if (some.size() > WriteSet::kMostLines) return std::nullopt;
     std::ranges::sort(some, {}, &WrittenLine::offset);

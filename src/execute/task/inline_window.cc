@@ -45,13 +45,40 @@ void ForEachRunOf(BlockIndex block, Pages pages, auto visit) {
   });
 }
 
+void ClearPages(Pages pages, Block& block) {
+  ForEachRun(pages,
+             [&](std::uint64_t offset, std::uint64_t size_bytes) { std::memset(&block[offset], 0, size_bytes); });
+}
+
+Pages PagesTouched(const RangeSet& ranges, BlockIndex block) {
+  Pages pages = 0;
+  for (const Range& range : ranges.Overlapping(RangeOf(block))) {
+    const auto [begin, end] = range.OffsetsIn(block);
+    if (begin < end) pages |= PagesOf(begin, end);
+  }
+  return pages;
+}
+
 }  // namespace
+
+std::uint64_t InlineWindow::Mirror::SuspectLinesOf(int page) const {
+  const std::uint32_t at = page * kPageBytes;
+  const std::uint8_t* twin = (blank_ >> page & 1) != 0 ? ZeroBlock().data() : &twin_[at];
+  return FindSuspectLines(&contents()[at], twin, &slot_.marks()[at]);
+}
+
+void InlineWindow::Mirror::FillInTwin(Pages pages) {
+  ClearPages(pages & blank_, twin_);
+  blank_ &= ~pages;
+}
 
 void InlineWindow::Mirror::Put(std::uint32_t offset, const std::uint8_t* bytes) {
   const Pages page = PagesOf(offset, offset + 1);
   touched_ |= page;
   std::memcpy(&slot_.contents()[offset], bytes, kLineBytes);
-  if ((open() & page) != 0) std::memcpy(&twin_[offset], bytes, kLineBytes);
+  if ((open() & page) == 0) return;
+  FillInTwin(page);
+  std::memcpy(&twin_[offset], bytes, kLineBytes);
 }
 
 std::optional<InlineWindow::Reach> InlineWindow::ReachOf(const Pager& pager, std::size_t depth) {
@@ -111,17 +138,18 @@ InlineWindow::Mirror& InlineWindow::Add(BlockIndex block, WritableBlock& slot) {
   Mirror& mirror = *mirrors_.emplace_back(std::make_unique<Mirror>(block, slot));
   mirror.is_foreign_ = !Reaches(first_, block);
   mirror.looks_left_.fill(kLooksAtUnwrittenPage);
-  CopyPages(mirror.open(), slot.contents(), mirror.twin_);
+  if (&slot.baseline() == &ZeroBlock()) mirror.blank_ = mirror.open();
+  CopyPages(mirror.open() & ~mirror.blank_, slot.contents(), mirror.twin_);
   if (mirror.is_foreign_ && !Reaches(*reach_, block)) Hide(mirror);
   return mirror;
 }
 
-Result<InlineWindow::Mirror*> InlineWindow::MirrorOf(BlockIndex block) {
+Result<InlineWindow::Mirror*> InlineWindow::MirrorOf(BlockIndex block, Pager::Need need) {
   if (Mirror* mirror = Find(block)) return mirror;
   const bool is_new = pager_.slots().Find(block) == nullptr;
   // Its slot can then move straight to the new block.
   if (is_new && IsProgramsHeap(block)) RemoveOneSpare();
-  if (mirrors_.size() >= kMostMirrors || (is_new && !TRY(pager_.MapWithoutEvicting(block, /*needs_slot=*/true)))) {
+  if (mirrors_.size() >= kMostMirrors || (is_new && !TRY(pager_.MapWithoutEvicting(block, need)))) {
     return nullptr;
   }
   Mirror& mirror = Add(block, *pager_.slots().Find(block));
@@ -133,10 +161,10 @@ void InlineWindow::RemoveOneSpare() {
   // With no lines in the log, it is as it was when it was loaded, unless the task has written it since the last look.
   const auto spare = std::ranges::find_if(mirrors_, [](const auto& mirror) {
     if (!mirror->is_fresh_heap_ || mirror->logged != 0 || mirror->touched_ == 0) return false;
+    if (mirror->is_hidden_) return true;
     bool is_clean = true;
     for (Pages rest = mirror->open(); rest != 0 && is_clean; rest &= rest - 1) {
-      const std::uint32_t at = std::countr_zero(rest) * kPageBytes;
-      is_clean = FindSuspectLines(&mirror->contents()[at], &mirror->twin_[at], &mirror->slot_.marks()[at]) == 0;
+      is_clean = mirror->SuspectLinesOf(std::countr_zero(rest)) == 0;
     }
     return is_clean;
   });
@@ -151,6 +179,7 @@ void InlineWindow::Open(Mirror& mirror, Pages pages) {
   if (++mirror.openings_ >= kOpeningsOfFill) pages = kAllPages;
   pages &= ~mirror.open();
   CopyPages(pages, mirror.contents(), mirror.twin_);
+  mirror.blank_ &= ~pages;
   for (Pages rest = pages; rest != 0; rest &= rest - 1) {
     mirror.looks_left_[std::countr_zero(rest)] = kLooksAtUnwrittenPage;
   }
@@ -182,10 +211,10 @@ Result<bool> InlineWindow::Prepare(abi::Buffer bytes, bool write) {
     if (write && kind != AddressMap::Kind::kWorkspace) return false;
     if (kind == AddressMap::Kind::kConstant) continue;
     if (!write && (kind == AddressMap::Kind::kInput || Reaches(first_, block))) {
-      if (!pager_.IsMapped(block) && !TRY(pager_.MapWithoutEvicting(block, /*needs_slot=*/false))) return false;
+      if (!pager_.IsMapped(block) && !TRY(pager_.MapWithoutEvicting(block, Pager::Need::kReading))) return false;
       continue;
     }
-    Mirror* mirror = TRY(MirrorOf(block));
+    Mirror* mirror = TRY(MirrorOf(block, IsProgramsHeap(block) ? Pager::Need::kWriting : Pager::Need::kSlot));
     if (mirror == nullptr) return false;
     const auto [begin, end] = range.OffsetsIn(block);
     write ? Open(*mirror, PagesOf(begin, end)) : Show(*mirror, PagesOf(begin, end));
@@ -197,33 +226,58 @@ Result<bool> InlineWindow::Prepare(abi::Buffer bytes, bool write) {
   return true;
 }
 
-void InlineWindow::Look(const std::function<void(Mirror&, std::span<const WrittenLine>, const Block&)>& visit) {
+void InlineWindow::Look(const RangeSet* wanted,
+                        const std::function<void(Mirror&, std::span<const WrittenLine>, const Block&)>& visit) {
   for (const auto& each : mirrors_) {
     Mirror& mirror = *each;
     if (mirror.is_hidden_ || mirror.open() == 0) continue;
+    const Pages wanted_pages = wanted != nullptr ? PagesTouched(*wanted, mirror.block_) : kAllPages;
+    const Pages written = FindWrites(mirror, wanted_pages);
     Block& marks = *mirror.slot_.mapped_marks();
-    Pages idle = 0;
-    lines_.clear();
-    for (Pages rest = mirror.open(); rest != 0; rest &= rest - 1) {
-      const int page = std::countr_zero(rest);
-      const std::uint32_t at = page * kPageBytes;
-      const std::uint64_t lines = FindSuspectLines(&mirror.contents()[at], &mirror.twin_[at], &marks[at]);
-      if (lines == 0) {
-        if (--mirror.looks_left_[page] == 0) idle |= 1U << page;
-        continue;
-      }
-      mirror.looks_left_[page] = kLooksAtWrittenPage;
-      mirror.touched_ |= 1U << page;
-      FindWrittenLines({at, &mirror.contents()[at], &marks[at], &mirror.twin_[at], lines, lines}, lines_);
-    }
-    mirror.openings_ = 0;
     if (!lines_.empty()) visit(mirror, lines_, mirror.twin_);
     for (const WrittenLine& line : lines_) {
       std::memcpy(&mirror.twin_[line.offset], line.bytes.data(), kLineBytes);
       if (line.stored != 0) std::memset(&marks[line.offset], 0, kLineBytes);
     }
-    if (idle != 0) pager_.slots().SetOpen(mirror.block_, mirror.open() & ~idle);
+    // Not sooner, since a digest may be of the whole block.
+    const Pages unwanted = written & ~wanted_pages;
+    CopyPages(unwanted & ~mirror.blank_, mirror.twin_, mirror.slot_.contents());
+    ClearPages(unwanted & mirror.blank_, mirror.slot_.contents());
+    ClearPages(unwanted, marks);
+    mirror.touched_ |= written;
+    mirror.openings_ = 0;
+    CloseIdlePages(mirror, written);
   }
+}
+
+// Returns the pages that have been written, and puts the lines of those that are wanted in `lines_`.
+Pages InlineWindow::FindWrites(Mirror& mirror, Pages wanted) {
+  Pages written = 0;
+  lines_.clear();
+  for (Pages rest = mirror.open(); rest != 0; rest &= rest - 1) {
+    const int page = std::countr_zero(rest);
+    const std::uint64_t lines = mirror.SuspectLinesOf(page);
+    if (lines == 0) continue;
+    written |= 1U << page;
+    if ((wanted >> page & 1) == 0) continue;
+    mirror.FillInTwin(1U << page);
+    const std::uint32_t at = page * kPageBytes;
+    FindWrittenLines({at, &mirror.contents()[at], &mirror.slot_.marks()[at], &mirror.twin_[at], lines, lines}, lines_);
+  }
+  return written;
+}
+
+void InlineWindow::CloseIdlePages(Mirror& mirror, Pages written) {
+  Pages idle = 0;
+  for (Pages rest = mirror.open(); rest != 0; rest &= rest - 1) {
+    const int page = std::countr_zero(rest);
+    if ((written >> page & 1) != 0) {
+      mirror.looks_left_[page] = kLooksAtWrittenPage;
+    } else if (--mirror.looks_left_[page] == 0) {
+      idle |= 1U << page;
+    }
+  }
+  if (idle != 0) pager_.slots().SetOpen(mirror.block_, mirror.open() & ~idle);
 }
 
 void InlineWindow::Mark(Mirror& mirror, std::uint32_t offset, std::uint64_t stored) {

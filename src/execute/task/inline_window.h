@@ -34,15 +34,19 @@ class InlineWindow {
    private:
     friend InlineWindow;
     Pages open() const { return slot_.open_pages().all(); }
+    // A bit for each line of an open page that may have been written since the last look.
+    std::uint64_t SuspectLinesOf(int page) const;
+    void FillInTwin(Pages pages);
 
     const BlockIndex block_;
     WritableBlock& slot_;
-    Pages touched_ = 0;                                                 // Those that may differ from the baseline.
-    Pages shown_ = kAllPages;                                           // The others cannot even be read.
-    bool is_foreign_ = false;                                           // The first task cannot reach it.
-    bool is_hidden_ = false;                                            // Nor can the present one.
-    bool is_fresh_heap_ = false;                                        // Only one task's subtree is likely to use it.
-    std::uint32_t openings_ = 0;                                        // Since the last look.
+    Pages touched_ = 0;           // Those that may differ from the baseline.
+    Pages blank_ = 0;             // Their twins are zeros, and have not been filled in.
+    Pages shown_ = kAllPages;     // The others cannot even be read.
+    bool is_foreign_ = false;     // The first task cannot reach it.
+    bool is_hidden_ = false;      // Nor can the present one.
+    bool is_fresh_heap_ = false;  // Only one task's subtree is likely to use it.
+    std::uint32_t openings_ = 0;  // Since the last look.
     std::array<std::uint16_t, kBlockBytes / kPageBytes> looks_left_{};  // Until an idle page is closed.
     alignas(64) Block twin_;                                            // Of the open pages, as of the last look.
   };
@@ -62,11 +66,13 @@ class InlineWindow {
   // After it, GuestMemory can make the access without a fault.
   Result<bool> Prepare(abi::Buffer bytes, bool write);
   // For a block of the workspace, whoever may reach it. Null if there is no room.
-  Result<Mirror*> MirrorOf(BlockIndex block);
+  Result<Mirror*> MirrorOf(BlockIndex block, Pager::Need need = Pager::Need::kSlot);
 
   // Calls `visit(mirror, lines, before)` for each block that has been written since the last look, with the lines as
   // they are, and a block that has them as they were. It clears the marks.
-  void Look(const std::function<void(Mirror&, std::span<const WrittenLine>, const Block&)>& visit);
+  // With `wanted`, pages that have none of that are put back as they were instead, and their lines are left out.
+  void Look(const RangeSet* wanted,
+            const std::function<void(Mirror&, std::span<const WrittenLine>, const Block&)>& visit);
 
   // The pager gets its slots back by one of these. The first puts them back as they were. For the second, which must
   // follow a look, what they hold is the first task's own doing, and Mark has said where it stored.
@@ -79,6 +85,8 @@ class InlineWindow {
   Mirror* Find(BlockIndex block);
   Mirror& Add(BlockIndex block, WritableBlock& slot);
   void RemoveOneSpare();
+  Pages FindWrites(Mirror& mirror, Pages wanted);
+  void CloseIdlePages(Mirror& mirror, Pages written);
   void Open(Mirror& mirror, Pages pages);
   void Hide(Mirror& mirror);
   void Show(Mirror& mirror, Pages pages);

@@ -74,7 +74,12 @@ class Pager final : private Prefetcher::Window {
 
   // For an InlineWindow, which changes the slots behind its back from a Seal on. Meanwhile nothing else here may be
   // called that could evict one. The first is false if there is no room; the block must not be mapped so already.
-  Result<bool> MapWithoutEvicting(BlockIndex block, bool needs_slot);
+  enum class Need : std::uint8_t {
+    kReading,
+    kSlot,     // With no page open.
+    kWriting,  // The same, unless the block is zeros: then all of it is open, as a task is likely to go on filling it.
+  };
+  Result<bool> MapWithoutEvicting(BlockIndex block, Need need);
   WritableBlocks& slots() { return writable_; }
   bool IsMapped(BlockIndex block) override { return readable_.Contains(block) || IsWritable(block); }
   bool MustShrink() const;

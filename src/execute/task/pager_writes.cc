@@ -215,18 +215,18 @@ bool Pager::IsDense(BlockIndex block) {
   return writable->LooksDense() || (writable->is_in_slab() && std::popcount(writable->Differences().pages()) >= 6);
 }
 
-Result<bool> Pager::MapWithoutEvicting(BlockIndex block, bool needs_slot) {
+Result<bool> Pager::MapWithoutEvicting(BlockIndex block, Need need) {
   const PhaseScope phase(Phase::kPaging);
   if (MustShrink() || !HasSpareMappings()) return false;
   TRY(MakeRoom());
   readable_.SetMostMappings(MostMappings() / 8 * 7 - MappingsToWrite());
-  const std::optional<Leaf> source = needs_slot ? std::nullopt : TRY(SourceOf(block));
-  if (source) {
+  const std::optional<Leaf> source = need == Need::kSlot ? std::nullopt : TRY(SourceOf(block));
+  if (source && need == Need::kReading) {
     TRY(prefetcher_.OnFault(block, RunBelow(block)));
     TRY(MapRunToRead(block, *source));
     return true;
   }
-  WritableBlock* writable = writable_.Add(block, Use::kRead, /*beyond_own=*/false);
+  WritableBlock* writable = writable_.Add(block, source && source->is_zero() ? Use::kWrite : Use::kRead, /*beyond_own=*/false);
   if (writable != nullptr) TRY(Load(block, *writable));
   return writable != nullptr;
 }

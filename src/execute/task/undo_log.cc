@@ -42,12 +42,34 @@ void UndoLog::Push(Mirror& mirror, const WrittenLine& line, const Block& before)
 
 DigestSum UndoLog::TakeWrites(const RangeSet* wanted) {
   DigestSum sum;
-  window_.Look([&](Mirror& mirror, std::span<const WrittenLine> lines, const Block& before) {
+  window_.Look(wanted, [&](Mirror& mirror, std::span<const WrittenLine> lines, const Block& before) {
     if (is_full()) return;
     for (const WrittenLine& line : lines) Push(mirror, line, before);
     sum.Add(DigestOfWrites(mirror.block(), lines, wanted, mirror.contents()));
   });
   return sum;
+}
+
+Result<bool> UndoLog::Store(Range range, const std::function<void(Address, MutableByteView)>& change) {
+  for (Address line = range.begin / kLineBytes * kLineBytes; line < range.end; line += kLineBytes) {
+    Mirror* mirror = TRY(window_.MirrorOf(BlockOf(line)));
+    if (mirror == nullptr || is_full()) return false;
+    const Range part = range.Intersect({line, line + kLineBytes});
+    const auto offset = static_cast<std::uint32_t>(line % kBlockBytes);
+    Push(*mirror, {.offset = offset, .stored = ~0ULL >> (kLineBytes - part.size()) << (part.begin - line)},
+         mirror->contents());
+    auto bytes = entries_.back().line.bytes;
+    change(part.begin, MutableByteView(bytes).subspan(part.begin - line, part.size()));
+    mirror->Put(offset, bytes.data());
+  }
+  return true;
+}
+
+bool UndoLog::HasMerged(const RangeSet& places, Position since) const {
+  return std::any_of(std::ranges::lower_bound(merged_, since), merged_.end(), [&](Position position) {
+    const auto& [mirror, line] = entries_[position];
+    return ((line.stored | line.changed) & places.InLine(StartOf(mirror->block()) + line.offset)) != 0;
+  });
 }
 
 void UndoLog::Swap(Entry& entry) {
@@ -81,6 +103,7 @@ std::vector<ResultLine> UndoLog::Unwind(Position begin, const RangeSet& keep) {
     --mirror->logged;
   }
   entries_.resize(begin);
+  merged_.erase(std::ranges::lower_bound(merged_, begin), merged_.end());
 
   std::vector<ResultLine> lines;
   for (auto& [mirror, line] : last) {
@@ -136,6 +159,7 @@ Result<bool> UndoLog::Merger::Merge(std::span<const ResultLine> lines, std::span
     std::uint64_t& written = WrittenIn(*mirror, line.offset);
     const bool overlaps = (written & mask) != 0;
     written |= mask;
+    log_.merged_.push_back(log_.end());
     log_.Push(*mirror, line, mirror->contents());
     if (overlaps || (has_frees_ && AnyRunOf(StartOf(block) + line.offset, mask, was_freed))) return false;
     auto bytes = line.bytes;

@@ -27,6 +27,11 @@ class UndoLog {
 
   // Logs what the task has written since the last call. The sum is of its bytes in `wanted`, or without that of all.
   DigestSum TakeWrites(const RangeSet* wanted = nullptr);
+  // Has `change(address, bytes)` alter each line's part of a range, and logs all of it as stored. False if there is no
+  // room.
+  Result<bool> Store(Range range, const std::function<void(Address, MutableByteView)>& change);
+  // Whether a child that was merged since then wrote any of these.
+  bool HasMerged(const RangeSet& places, Position since) const;
   // Memory becomes as it was at `fork`, and then, once the log ends where it did, as it was before.
   void RollBack(Position fork);
   void RollForward(Position fork);
@@ -74,6 +79,7 @@ class UndoLog {
 
   InlineWindow& window_;
   std::vector<Entry> entries_;
+  std::vector<Position> merged_;  // Of those that are a child's, in order.
 };
 
 }  // namespace tine

@@ -77,7 +77,7 @@ Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
   if (budget_bytes_ < sizes.size_bytes) return 0;
   SmallSpan* span = spans_with_room_[size_class];
   if (span == nullptr) [[unlikely]] {
-    if (const Address object = mixes_ ? AllocateMixed(sizes.size_bytes) : 0) return object;
+    if (const Address object = mixed_spans_left_ != 0 ? AllocateMixed(sizes.size_bytes) : 0) return object;
     span = NewSpan(size_class);
     if (span == nullptr) return 0;
   }
@@ -104,7 +104,10 @@ Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
   if (mixed_->kind != SpanKind::kMixed) host_->FailDamaged(reinterpret_cast<Address>(mixed_));
   // As in a span of its own size.
   const std::uint64_t begin = RoundUp(mixed_->used_bytes, size_bytes & -size_bytes), end = begin + size_bytes;
-  if (end > kSpanBytes) return StopMixing(), 0;
+  if (end > kSpanBytes) {
+    LeaveMixedSpan();
+    return --mixed_spans_left_ != 0 ? AllocateMixed(size_bytes) : 0;
+  }
   const std::uint64_t first = begin / kMinAlignment, last = end / kMinAlignment - 1;
   mixed_->firsts[first / 64] |= 1ULL << first % 64;
   mixed_->lasts[last / 64] |= 1ULL << last % 64;
@@ -125,8 +128,7 @@ bool Heap::FreeMixed(Address object) {
   return true;
 }
 
-void Heap::StopMixing() {
-  mixes_ = false;
+void Heap::LeaveMixedSpan() {
   MixedSpan* span = std::exchange(mixed_, nullptr);
   if (span != nullptr && span->live == 0) ReleaseSpanAt(span->kind);
 }
@@ -215,7 +217,8 @@ AddressSpace& Heap::space() {
 }
 
 Legacy Heap::Finish() {
-  StopMixing();
+  mixed_spans_left_ = 0;
+  LeaveMixedSpan();
   for (std::size_t size_class = 0; size_class < spans_with_room_.size(); ++size_class) {
     while (SmallSpan* span = spans_with_room_[size_class]) {
       CheckIsFirst(span, size_class);  // So each turn unlists one for good.

@@ -15,11 +15,11 @@ class Heap {
  public:
   static constexpr std::int64_t kNoCap = std::numeric_limits<std::int64_t>::max() / 4;
 
-  // See AddressSpace for `slice` and `parent`. One that `starts_mixed` touches a page or two for its first objects,
-  // rather than a span for each size. See journal/inline-forks.md.
+  // See AddressSpace for `slice` and `parent`. One that `starts_mixed` puts its first objects one after another,
+  // rather than touch a span for each size. See journal/inline-forks.md.
   constexpr Heap(HeapHost& host, Range slice, AddressSpace* parent, std::int64_t budget_bytes,
                  bool starts_mixed = false)
-      : host_(&host), slice_(slice), parent_(parent), budget_bytes_(budget_bytes), mixes_(starts_mixed) {}
+      : host_(&host), slice_(slice), parent_(parent), budget_bytes_(budget_bytes), mixed_spans_left_(starts_mixed ? kMostMixedSpans : 0) {}
 
   Address Allocate(std::uint64_t size_bytes);
   Address AllocateZeroed(std::uint64_t size_bytes, std::uint64_t alignment = kMinAlignment);
@@ -52,10 +52,12 @@ class Heap {
   Legacy Finish();
 
  private:
+  static constexpr std::uint32_t kMostMixedSpans = 8;
+
   Address AllocateSmall(std::size_t size_class);
   Address AllocateMixed(std::uint32_t size_bytes);
   bool FreeMixed(Address object);
-  void StopMixing();
+  void LeaveMixedSpan();
   Address AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_bytes, std::uint64_t alignment, bool zeroed);
   bool Affords(std::uint64_t size_bytes) const;
   SmallSpan* NewSpan(std::size_t size_class);
@@ -73,7 +75,7 @@ class Heap {
   AddressSpace* parent_;
   AddressSpace* space_ = nullptr;
   std::int64_t budget_bytes_;
-  bool mixes_;
+  std::uint32_t mixed_spans_left_;  // With the present one.
   MixedSpan* mixed_ = nullptr;
   std::array<SmallSpan*, kSizeClasses.size()> spans_with_room_{};
   // The last extent freed of each small number of spans. Larger objects can be freed without being touched.
