@@ -8,7 +8,7 @@ The targets were 50 µs beyond a task's own work, and trees within 2.5 times the
 A task that is not the root, at its first fork, tries to run all the rest of itself with its descendants *inline* (`InlineForks`). A fork is then a position in a log of lines (`UndoLog`). A join rolls memory back to it, runs the child in the same
 sandbox, takes its lines, rolls forward and merges. `InlineWindow` finds writes by comparing open pages with twins, and hides the stacks and the heap that the present task could not have reached.
 
-Anything else *promotes* the task: a failure, a possible conflict, a file, a logged call, a reducer, a long text, too many writes, or the heartbeat. It is put back at its first fork, which is then an ordinary one. So one place still makes each report.
+Anything else *promotes* the task: a failure, a possible conflict, a file, a logged call, a large reducer, a long text, too many writes, or the heartbeat. It is put back at its first fork, which is then an ordinary one. So one place still makes each report.
 The results of descendants that had ended are kept (`InlineResults`), and the next attempt at each on that node takes them. So each beat promotes one level, and repeats only the own code of the tasks that were under way.
 
 | Option | For | Against |
@@ -57,7 +57,7 @@ Our wrong guess was that a task is long if none has *ended* for 6 ms. The first 
 
 - Hand-overs are a third of an empty task's cost, and looking at pages an eighth. Only a log inside the sandbox would remove the first.
 - A task that allocates also calls to open its heap, and to report frees, and its parent does likewise. Those could travel with the next call. Opening a whole slice at once would spare more, but wild accesses there would no longer fail.
-- Forks with reducers, or of over 256 children, are never inline; nor is a task that draws random numbers or reads an input's address. Under a `timeout`, nor are the children of a task that has outlasted its first slice, which [a test's first join ends](bugs/H770-a-loop-of-joins-outlasts-its-timeout.md); nor any, if it is under a second.
+- Forks with over 16 KiB of reducers, or of over 256 children, are never inline; nor is a task that draws random numbers or reads an input's address. Under a `timeout`, nor are the children of a task that has outlasted its first slice, which [a test's first join ends](bugs/H770-a-loop-of-joins-outlasts-its-timeout.md); nor any, if it is under a second.
 - `quick_joins`, the held lanes, `RunIfAwaited` and the pager's cases for an only child were to be deleted. They stay: promoted tasks use the first three to stay on the node that has their results, and the last decides the digests of earlier rules.
 - `stats.attempts` counts each inline task once, and may miss a retry in a tree.
 
@@ -65,3 +65,35 @@ Our wrong guess was that a task is long if none has *ended* for 6 ms. The first 
 
 **The question:** a lopsided tree of 200,000 tasks of 0.3 ms took ten times its bound on one machine of 8 cores. Which costs does it have there? Changes of mapping cost far more on such a virtual machine than on our host, whose other load
 also moves a run's processor time by a sixth. One quiet machine of that kind answers it.
+
+That tree's source was not kept, so we wrote sixteen of the kind, and counted what the node does for each task. Six are in `bench/shapes/small_trees.cc`. There were three cliffs.
+
+- **A task's heap is at fresh addresses.** It was opened a page or two at a time, and once 16 KiB had been allocated each size took a span of its own. So a task with a few containers took 8 faults and 30 changes of mapping, and was no cheaper inline than alone.
+  The same tree under `only()`, whose children reuse their parent's addresses, took half the processor time.
+- **A reducer kept a fork from being inline.**
+- **A tree that keeps every node** runs out of addresses, and its [picks](common-heap.md) collide.
+
+Each figure is the time on 8 cores over that of 8 plain processes that share the work, from one run of 24,000 tasks. A task's own work was 0.1 to 0.25 ms there, and the start is a larger part than at full size. Each column adds to the last.
+
+| | Before | A block of zeros opens whole, by moving a slot | Eight spans are mixed, not one | Zeros need no twin | What a child drops skips the log | Reducers are inline |
+|---|---|---|---|---|---|---|
+| `best` | 4.87 | 4.20 | 4.19 | 4.14 | 4.22 | |
+| `count` | 4.86 | 3.94 | 4.20 | 3.88 | 3.76 | |
+| `explore` | 4.12 | 3.64 | 3.64 | 3.63 | 3.43 | |
+| `fill` | 7.95 | 6.13 | 6.16 | 5.90 | 5.25 | |
+| Up to six forks at once, with three containers | 7.65 | 7.28 | 4.75 | 4.69 | 4.80 | |
+| Maps that are merged upwards | 6.83 | 6.12 | 4.44 | 4.78 | 4.25 | |
+| Leaves that write an array | 5.57 | 5.56 | 4.86 | 4.29 | 4.59 | |
+| Under `only()` | 3.68 | 3.70 | 2.94 | 2.84 | 2.96 | |
+| `tally` | 7.18 | | | | 6.21 | 2.80 |
+| A sum and a histogram, by reducers | 8.93 | | | | 7.83 | 3.30 |
+| `grow`, which keeps every node | 17.6 | | | | 16.8 | 16.1 |
+
+Runs differ by about 5%, so the fourth and fifth columns show only in `fill`, and in the mean.
+
+**Tried in vain.** A look compares about 130 open pages with their twins, and is the node's largest item. So we closed idle pages sooner: a whole block after 128 or 300 idle looks at its pages; or a page after 48 and 8 looks in place of 96 and 24.
+Over the first eight trees the mean went from 4.16 to 4.26, 4.25 and 4.25. The faults that reopen pages cost what the looks had.
+
+**What stands in the way.** In `best`, a task still costs about 0.5 ms beyond its own work. Of all cores' time, the tasks' own code is 27%, the kernel 32%, the node 21%, and 17% is idle. The kernel's part is about six hand-overs
+of 25 µs and some ten changes of mapping for each task, and 8 points of the node's are the looks. Only a log inside the sandbox, with heap at addresses that are reused, would remove those, and the second would put the heartbeat in every hash.
+In `grow`, a collision near the root repeats half of the tree, one task at a time and none inline. Its second try would have to pick from addresses that no first try can, and have a third try behind it.
