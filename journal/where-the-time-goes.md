@@ -116,3 +116,5 @@ The steps are [the manual's](../docs/scale.md#measuring-your-own-machines), with
 - `bench/farm/bystanders.py` sent one request of each kind every second, from a machine of its own, and checked the jobs' answers. A script there also listed the runs every 3 s, and the tests of the last 100 jobs. All that is part of the load.
 - The last tests were matched to their machines by the nodes' logs, or else by when each sandbox began and ended, and by its processor time.
 - In the first night's native run, two machines did not finish in the time that we had allowed. Their shares were run again on two others.
+
+**The next question:** with the new index, eviction and fetching together, where does the job of 200 GB spend its time at full size? Only sixteen machines can hold it.
