@@ -8,6 +8,7 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 
 | Change | Verdict |
 |---|---|
+| `OnlyShortTasksWithLittleDataWhoseSiblingsHaveWaited...` lost its "little data" ([whole-stretches.md](whole-stretches.md)) | Overtaken: tasks with much data now give up their slots too, and the bytes on their way bound them. Its other three cases are the same. Not yet read by a second reader |
 | `CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain` now reads its copies ([spilling.md](spilling.md)) | It only put them. A copy that was dropped unread was fetched too soon, and is no sign of a table. Its demands are the same |
 | `BulkDataStaysAndAWiderForkEarnsMoreOfTheRest`, and `OnlyTheLatestHeadsAreRemembered...` ([the-index.md](the-index.md)) | The bounds of the first are the same, but a fork now sends all of its small blobs or none. The second has ten times the heads, since the bound is now in bytes |
 | In `ANewLossOvertakesABacklog` each run of the backlog has a file of its own, where all shared one ([NOA1](bugs/NOA1-repair-falls-behind.md)) | Its demands are the same. Runs that only follow a shared file no longer fill a holder's four messages, which the test needs before the loss |

@@ -34,9 +34,13 @@ def test_little_is_fetched_beyond_the_end_of_a_stretch(start_cluster, compile_pr
     def sent_bytes():
         return sum(cluster.metric(node["id"], "tine_sent_blob_bytes_total") for node in cluster.nodes())
 
-    before = []
-    read_bytes = make_and_read(cluster, compile_program(PROGRAM), loop, lambda run: before.append(sent_bytes()))
-    assert sent_bytes() - before[0] < 1.1 * read_bytes
+    def sent_for_each_read():
+        before = []
+        read_bytes = make_and_read(cluster, compile_program(PROGRAM), loop, lambda run: before.append(sent_bytes()))
+        return (sent_bytes() - before[0]) / read_bytes
+
+    # About three quarters of what is read lies on other nodes, by the luck of placement. To guess the ends sends 0.9 to 1.
+    assert any(sent_for_each_read() < 0.84 for _ in range(3))
 
 
 def test_the_answer_is_right_though_one_holder_has_restarted_and_another_is_paused(start_cluster, compile_program):
