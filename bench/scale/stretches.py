@@ -12,7 +12,8 @@ def main() -> None:
         for loop in options.cases:
             report = rig.run(cluster, "stretches", *sizes, "--loop", LOOPS.index(loop))
             read = report.phases[loop]
-            print(f"{loop:10} {read.seconds:.2f} s; {sum(read.received) / report.figures['read_bytes']:.2f} bytes moved for each read", flush=True)
+            share = sum(read.received) / report.figures["read_bytes"]
+            print(f"{loop:10} {read.seconds:.2f} s; {share:.2f} bytes moved for each read", flush=True)
 
 
 if __name__ == "__main__":

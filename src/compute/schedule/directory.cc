@@ -9,6 +9,8 @@ using Kind = Hint::Kind;
 constexpr std::size_t kMostDenials = 20;
 // Over 10 s of asking, and twice as long as a fetch outlives its task.
 constexpr int kAsksThatShowNeed = 60;
+constexpr std::size_t kNodesPerRelieved = 8;
+constexpr Duration kShortestRelief = std::chrono::seconds(1);
 constexpr std::uint32_t kSiblingsAtOnce = 1024;
 constexpr std::uint32_t kAskedBeforeTellingAll = 4;
 
@@ -104,6 +106,17 @@ std::vector<Location> Directory::SiblingsWorthTelling(NodeId to, const TaskId& c
   return siblings;
 }
 
+// Remakes take time and memory, and so make more nodes slow. So only a few holders at a time are relieved.
+bool Directory::MayStandIn(const Want& want, const Lineage::Done& done) {
+  const bool is_origin = done.family->ChildId(done.assignment.index) == want.ref.origin;
+  if (!is_origin || done.record->remake_time > want.lag || link_.ticket()->job.tests) return false;
+  std::erase_if(relieved_until_, [&](const auto& entry) { return entry.second < link_.now(); });
+  const bool has_room = relieved_until_.size() <= link_.peers().live().size() / kNodesPerRelieved;
+  if (!has_room && !relieved_until_.contains(done.record->holder)) return false;
+  relieved_until_[done.record->holder] = link_.now() + kShortestRelief;
+  return true;
+}
+
 Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   const TaskId child = want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1);
   // A node that leads again runs the root again, whatever it remembers of its last time.
@@ -116,10 +129,7 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   }
   if (done) {
     const Location location{child, done->record->holder, done->record->generation};
-    // A second making stands in for a slow holder only if it is sure to be the quicker.
-    const bool is_worth_waiting = want.lag > Duration() && (done->record->remake_time > want.lag ||
-                                                            link_.ticket()->job.tests || child != want.ref.origin);
-    if (want.failed != location || is_worth_waiting) {
+    if (want.failed != location || (want.lag > Duration() && !MayStandIn(want, *done))) {
       Hint hint = HintFor(want, Kind::kLocated, location);
       hint.siblings = SiblingsWorthTelling(from, child);
       return hint;

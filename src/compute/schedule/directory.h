@@ -34,6 +34,8 @@ class Directory {
   Hint AnswerForOwn(NodeId from, const Want& want);
   bool Oversees(const Want& want) const;
   std::vector<Location> SiblingsWorthTelling(NodeId to, const TaskId& child);
+  // Whether to run the task again, though its holder is only slow.
+  bool MayStandIn(const Want& want, const Lineage::Done& done);
   Hint AnswerForChild(NodeId from, const Want& want);
 
   Link& link_;
@@ -43,6 +45,7 @@ class Directory {
   // By blob, the generations of its maker that have denied having it.
   std::map<std::pair<TaskId, Hash>, std::set<std::uint32_t>> denials_;
   std::set<TaskId> remade_elsewhere_;
+  std::map<NodeId, Time> relieved_until_;  // Slow holders.
   std::map<TaskId, std::uint32_t> spill_faults_;  // How many there had been when it last started again for one.
   std::map<std::pair<NodeId, TaskId>, std::uint32_t> asked_;  // By the first of a stretch of siblings.
   enum class Retiring : std::uint8_t { kNotYet, kBegun, kNeverAgain };

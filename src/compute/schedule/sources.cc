@@ -109,9 +109,8 @@ Duration Sources::LagOf(const Source& source) const {
   if (source.asked == 0) return source.lag;
   // A lone task's guesses reach far ahead of it. But when many wait, each guess is for one of them.
   const std::size_t queued = link_.node().fetching > link_.options().slots ? source.guesses.size() : 0;
-  return std::max(
-      source.lag * static_cast<std::int64_t>(source.asked + queued) / static_cast<std::int64_t>(source.asked),
-      link_.now() - source.owing_since);
+  const auto turns = static_cast<std::int64_t>(1 + (static_cast<double>(queued) / source.window));
+  return std::max(source.lag * turns, link_.now() - source.owing_since);
 }
 
 void Sources::NoteIfReady(NodeId node, const Source& source) {

@@ -610,7 +610,7 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
       task,     claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending),
       cost.wall};
   finished.data = cost.data;
-  claims_.ObserveTime(*claim.family, cost.wall, cost.data.waited);
+  if (!claim.remake) claims_.ObserveTime(*claim.family, cost.wall, cost.data.waited);
   spares_.OnFinished(finished, cost);
   const Answer* answer = std::get_if<Answer>(&finished.ending);
   if (answer != nullptr && !answer->needs_heap && copies_.StateOf(task) != CheckpointCopies::State::kNotTaken) {
