@@ -29,6 +29,12 @@ constexpr Duration kLeastGainOfScout = 5 * kTimeOfScout;
 constexpr Duration kLeastGainOfSample = 100ms;  // With its sandbox it takes a few milliseconds.
 constexpr int kWorkPerTellingWait = 4;
 
+// Of children that read many nodes' data. A home then has little of it, and goes at the pace of its link.
+constexpr std::int64_t kFewestToShowWaits = 256;
+constexpr int kWaitPerWork = 3;
+constexpr int kWaitersPerSlot = 3;
+constexpr int kBytesPerByteOfHome = 4;
+
 void AddToMean(Duration& mean, Duration sample) { mean = mean == 0s ? sample : mean + (sample - mean) / 4; }
 
 }  // namespace
@@ -146,8 +152,13 @@ bool Placement::HasWorkFor(NodeId node) const {
 
 // A node that has run out may be about to get more of its own.
 std::optional<Homes::Theft> Placement::BestTheft() const {
-  return scouting_.unseen().empty() || !scouting_.is_under_way() ? homes_.BestTheft(times(), link_.now())
-                                                                 : std::nullopt;
+  const bool may_get_more = !scouting_.unseen().empty() && scouting_.is_under_way() && !WaitsEvenAtHome();
+  return may_get_more ? std::nullopt : homes_.BestTheft(times(), link_.now());
+}
+
+bool Placement::WaitsEvenAtHome() const {
+  const std::int64_t at_home = static_cast<std::int64_t>(finished_) - stolen_finished_;
+  return scouting_.has_sorted() && at_home >= kFewestToShowWaits && waits_at_home_ / at_home > kWaitPerWork * each_;
 }
 
 bool Placement::IsMeantForLater(std::uint32_t index) const {
@@ -240,7 +251,7 @@ void Placement::Observe(std::uint32_t index, NodeId node, const Finished& finish
   payoff_.Observe(node, finished.took - waited, waited);
   ScoutIfWorthIt();
   if (!UsesHomes()) return homes_.Clear();
-  homes_.ObserveTime(node, finished.took - waited);
+  homes_.ObserveTime(node, finished.took - waited + (WaitsEvenAtHome() ? waited / kWaitersPerSlot : 0s));
   if (payoff_.IsBurden(node) && !icl::contains(placed_, index)) homes_.Drop(node);
 }
 
@@ -273,7 +284,7 @@ Homes::Times Placement::times() const {
   const std::int64_t others = std::max<std::int64_t>(static_cast<std::int64_t>(finished_) - stolen_finished_, 1);
   const Duration measured = stolen_finished_ > 0 ? waits_of_stolen_ / stolen_finished_ - waits_at_home_ / others : 0s;
   return {each_, std::max({least, measured, earlier_move_, balance_.moving_time()}), link_.options().slots,
-          scouting_.has_sorted() ? least : 0s};
+          scouting_.has_sorted() ? least / (WaitsEvenAtHome() ? kBytesPerByteOfHome : 1) : 0s};
 }
 
 std::optional<NodeId> Placement::HolderOf(std::optional<std::uint32_t> sibling) const {

@@ -75,6 +75,8 @@ class Placement {
   // Each child is to run where the same fraction of that fork did.
   Layout LayoutLike(const ForkSpec& earlier) const;
   std::optional<Homes::Theft> BestTheft() const;
+  // Whether the children spend most of their time waiting for data, wherever they run.
+  bool WaitsEvenAtHome() const;
   void GiveStretch(NodeId node, std::uint32_t slots, const Indexes& homeless);
 
   Link& link_;
