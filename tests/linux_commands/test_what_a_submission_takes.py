@@ -1,5 +1,6 @@
 """A submission packs all that its tests can reach, shares no private file, and leaves a failed run in its night if it is refused."""
 
+import random
 import shutil
 
 import pytest
@@ -22,7 +23,6 @@ def run_suite(tine, tmp_path, cleans):
     return tine.run("--tests", write_list(tmp_path / "list", {"t": {"command": ["sh", "-c", suite]}}, image=images)).code
 
 
-@pytest.mark.xfail(strict=True, reason="W3946: the folder counts as whole")
 def test_a_case_behind_a_link_is_run_after_make_clean(tine, tmp_path):
     assert run_suite(tine, tmp_path, cleans=True) == 1
 
@@ -51,7 +51,6 @@ def bob_reads_image(users, tmp_path, cwd):
     return SECRET in bob("rerun", run, "--task", "t", "--env", f"SHOW=cat {tmp_path}/keys/token").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="S3947: the current folder is exempt")
 def test_an_image_that_is_made_from_within_a_closed_folder_is_private(users, tmp_path):
     assert not bob_reads_image(users, tmp_path, tmp_path / "keys")
 
@@ -81,7 +80,6 @@ def bob_exports(users, tmp_path, compile_program, way):
     return bob("export", ran.result["run"], tmp_path / "got").code == 0 and b"hunter2" in (tmp_path / "got").read_bytes()
 
 
-@pytest.mark.xfail(strict=True, reason="S3948: their modes are not looked at")
 @pytest.mark.parametrize("way", ["live", "include"])
 def test_a_file_of_mode_600_is_not_shared(users, tmp_path, compile_program, way):
     assert not bob_exports(users, tmp_path, compile_program, way)
@@ -91,6 +89,22 @@ def test_an_input_of_mode_600_is_not_shared(users, tmp_path, compile_program):
     assert not bob_exports(users, tmp_path, compile_program, "input")
 
 
+def test_a_run_is_private_just_if_a_file_that_reaches_it_is(users, tmp_path, compile_program):
+    alice, program, rng = users[0], compile_program(READER), random.Random(3948)
+    for case, way in enumerate(["live", "empty live", "include", "input", "stdin"] * 4):
+        (folder := tmp_path / str(case)).mkdir()
+        (file := folder / "site.toml").write_text("" if way == "empty live" else 'env = {TOKEN = "hunter2"}\n')
+        modes = (0o644, 0o755) if case < 5 else (rng.choice([0o644, 0o640, 0o600]), rng.choice([0o755, 0o710, 0o700]))
+        file.chmod(modes[0])
+        folder.chmod(modes[1])
+        listed = write_list(tmp_path / "list", {"t": []}, **({"include": [str(file)]} if way == "include" else {}))
+        flags = {"live": ["--live", f"k={file}"], "input": ["--input", file]}.get(way.split()[-1], [])
+        with open(file if way == "stdin" else "/dev/null", "rb") as stdin:
+            ran = alice.run("--tests", listed, *flags, program, stdin=stdin)
+        is_private = modes[0] == 0o600 or modes[1] == 0o700
+        assert ran.code == 0 and (users[1]("wait", ran.result["run"]).code != 0) == is_private, (way, modes, ran)
+
+
 def code_of_night(tine, tmp_path, program, words):
     job = ["--night", "n", "--tests", write_list(tmp_path, {"t": ["say=ok"]}), program]
     tine.check("run", "--name", "good", *job)
@@ -98,9 +112,10 @@ def code_of_night(tine, tmp_path, program, words):
     return tine("wait", "--night", "n").code
 
 
-@pytest.mark.xfail(strict=True, reason="W3949: only some refusals are recorded")
-@pytest.mark.parametrize("words", [["run", "--memory", "32M"], ["run", "--name", "x" * 300], ["submit", "--live", "a=/dev/null"]],
-                         ids=["memory", "name", "live"])
+@pytest.mark.parametrize("words", [["run", "--memory", "32M"], ["run", "--name", "x" * 300], ["submit", "--live", "a=/dev/null"],
+                                   ["run", "--name", "x" + "é" * 300], ["run", "--name", "x" * 250, "--input", "gone"],
+                                   ["run", "--label", "k=" + "v" * 99999]],
+                         ids=["memory", "name", "live", "letters", "no room for the mark", "label"])
 def test_a_refusal_fails_the_night(tine, tmp_path, compile_program, words):
     assert code_of_night(tine, tmp_path, compile_program(SUBJECT), words) == 1
 

@@ -27,8 +27,7 @@ def bob_is_told(start_cluster, tmp_path, way):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("way", [
-    pytest.param("purged", marks=pytest.mark.xfail(strict=True, reason="S3951: readers are trusted")), "still there"])
+@pytest.mark.parametrize("way", ["purged", "still there"])
 def test_a_backup_does_not_undo_an_assignment(start_cluster, tmp_path, way):
     assert not bob_is_told(start_cluster, tmp_path, way)
 
@@ -36,6 +35,29 @@ def test_a_backup_does_not_undo_an_assignment(start_cluster, tmp_path, way):
 @pytest.mark.cluster
 def test_an_assignment_hides_a_diagnosis(start_cluster, tmp_path):
     assert not bob_is_told(start_cluster, tmp_path, "no import")
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize(("is_whole", "group"), [(True, "cpu"), (True, "secret"), (False, "cpu"), (False, "secret")])
+def test_a_restored_diagnosis_is_seen_just_if_both_its_runs_are(start_cluster, tmp_path, is_whole, group):
+    """The failed run's export may be older than the assignment, and the good run's may come later, or never."""
+    first, second = (start_cluster(1, "--slots", 1, "--memory", "256M") for _ in range(2))
+    alice, bob = add_user(first, "alice", "cpu"), add_user(second, "bob", "cpu")
+    listed, backup = write_list(tmp_path, {"boot": ["+seed=13"]}), tmp_path / "backup"
+    good, bad = (alice.run("--tests", listed, "--name", "job", build_of(each)).result["run"] for each in (GOOD, BAD))
+    alice.check("why", bad, "--task", "boot")
+    first.check("export", "--all", backup)
+    if is_whole:
+        first.check("cluster", "assign", good, "--group", group)
+        first.check("export", "--all", backup)
+        second.check("import", backup)
+    else:
+        files = [file for file in backup.iterdir() if file.stem in (good, bad)]
+        second.check("import", next(file for file in files if file.stem == bad))
+        assert not any(run["why"] for run in runs_of(bob))
+        second.check("import", next(file for file in files if file.stem == good))
+        second.check("cluster", "assign", good, "--group", group)
+    assert any(run["why"] for run in runs_of(bob)) == (good in [run["run"] for run in runs_of(bob)]) == (group == "cpu")
 
 
 def exports_on_zeros(tine, tmp_path, first):

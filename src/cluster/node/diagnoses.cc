@@ -24,6 +24,19 @@ void TellHolders(const Catalog& catalog, const RunEntry& entry) {
   if (entry.stage == RunStage::kSettled) Errand(catalog.peers).AskAll(entry.Holders(), KeepRun{entry});
 }
 
+// Who may read each run that the diagnosis tells of, now. What it says itself may be as old as an export. A run that is
+// not here, or that `user` may not read, has nobody.
+Result<std::map<RunId, Ownership>> PresentOwners(const Catalog& catalog, const User& user, const Diagnosis& diagnosis) {
+  std::map<RunId, Ownership> owners;
+  for (const Diagnosis::Readers& named : diagnosis.readers) {
+    const StoredEntry stored = TRY(catalog.table.Read(named.run));
+    const Ownership owner = Ownership::Of(stored.entry.spec);
+    const bool is_known = stored.revision != 0 && !owner.user.empty() && owner.Admits(user);
+    owners[named.run] = is_known ? owner : Ownership{.groups = Groups()};
+  }
+  return owners;
+}
+
 }  // namespace
 
 void ShowOnlyReadable(const User& reader, const std::string& owner, std::vector<Diagnosis>& diagnoses) {
@@ -62,6 +75,12 @@ Result<> NoteReadersInDiagnoses(const Catalog& catalog, const std::map<RunId, Ow
 Result<Done> KeepDiagnosis(const Catalog& catalog, const User& user, SaveDiagnosis request) {
   // The administrator's import keeps the name.
   if (!IsAdministrator(user) || request.diagnosis.user.empty()) request.diagnosis.user = user.name;
+  std::vector<Diagnosis> only_to_check;
+  TRY(AddDiagnosis(request.diagnosis, only_to_check));  // That bounds the runs to look up.
+  const std::map<RunId, Ownership> owners = TRY(PresentOwners(catalog, user, request.diagnosis));
+  for (Diagnosis::Readers& named : request.diagnosis.readers) {
+    named = {named.run, owners.at(named.run).user, owners.at(named.run).groups};
+  }
   const auto add = [&](RunEntry& entry) -> Result<bool> {
     if (entry.removed()) return NoSuchRun(ToString(entry.id));
     TRY(CheckMayRead(user, entry));
@@ -72,6 +91,11 @@ Result<Done> KeepDiagnosis(const Catalog& catalog, const User& user, SaveDiagnos
   const RunEntry entry =
       TRY(catalog.table.Update(TRY(FindEntryToChange(catalog, request.run)), add, UnlessRevoked(user))).entry;
   TellHolders(catalog, entry);
+  // An assignment that was made meanwhile may not have found this diagnosis.
+  if (TRY(PresentOwners(catalog, user, request.diagnosis)) != owners) {
+    const User administrator = {.name = std::string(kAdministrator)};
+    TRY(NoteReadersInDiagnoses(catalog, TRY(PresentOwners(catalog, administrator, request.diagnosis))));
+  }
   return Done();
 }
 

@@ -12,9 +12,6 @@
 namespace tine {
 namespace {
 
-// The start of 2000. Some formats of archive cannot hold 1970.
-constexpr std::uint64_t kTimeOfEmptyFolderNs = 946'684'800'000'000'000;
-
 std::uint64_t RoundUp(std::uint64_t bytes, std::uint64_t unit) { return (bytes + unit - 1) / unit * unit; }
 
 // An index whose files are yet to be placed.

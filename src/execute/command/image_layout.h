@@ -11,6 +11,10 @@
 
 namespace tine {
 
+// A folder that is given no time has that of its newest entry, and at least this: the start of 2000. Some formats
+// of archive cannot hold 1970.
+inline constexpr std::uint64_t kTimeOfEmptyFolderNs = 946'684'800'000'000'000;
+
 // A folder, a file or a symbolic link.
 struct ImageNode {
   std::uint16_t mode = 0;  // As st_mode.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "abi/image.h"
+#include "execute/command/image_layout.h"
 
 namespace tine {
 namespace {
@@ -72,7 +73,7 @@ fs::path FollowPath(const fs::path& path, const TargetAt& target_at) {
   return FollowFrom("/", path, target_at, links_left);
 }
 
-ImageStack::Entry ImageStack::At(const fs::path& real) const {
+std::optional<std::pair<ByteView, abi::ImageEntry>> ImageStack::Find(const fs::path& real) const {
   for (const ByteView image : images_ | std::views::reverse) {
     const Index index(image);
     std::optional<abi::ImageEntry> entry = index.Entry(0);
@@ -82,10 +83,28 @@ ImageStack::Entry ImageStack::At(const fs::path& real) const {
     }
     if (!entry) continue;
     if (entry->mode == abi::kImageModeOfGone) return {};
-    return {entry->mode, entry->time_ns,
-            std::string(S_ISLNK(entry->mode) ? index.Text(entry->start, entry->size) : "")};
+    return std::pair(image, *entry);
   }
   return {};
+}
+
+ImageStack::Entry ImageStack::At(const fs::path& real) const {
+  const auto found = Find(real);
+  if (!found) return {};
+  const auto& [image, entry] = *found;
+  return {entry.mode, entry.time_ns,
+          std::string(S_ISLNK(entry.mode) ? Index(image).Text(entry.start, entry.size) : "")};
+}
+
+bool ImageStack::HasOwnTime(const fs::path& folder) const {
+  const auto found = Find(folder);
+  if (!found || !S_ISDIR(found->second.mode)) return false;
+  const auto& [image, entry] = *found;
+  std::uint64_t newest_ns = kTimeOfEmptyFolderNs;
+  for (std::uint64_t i = 0; i < entry.size; ++i) {
+    newest_ns = std::max(newest_ns, Index(image).Entry(entry.start + i).time_ns);
+  }
+  return entry.time_ns != newest_ns;
 }
 
 std::optional<fs::path> FindPrivateFile(ByteView image) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "abi/image.h"
 #include "base/bytes.h"
 
 namespace tine {
@@ -29,8 +30,14 @@ class ImageStack {
 
   // It follows no link.
   Entry At(const std::filesystem::path& real) const;
+  // Whether the last image that has that folder gives it a time of its own. One that an image has only on the way to
+  // something else has the time of its newest entry there, though so may one that is whole.
+  bool HasOwnTime(const std::filesystem::path& folder) const;
 
  private:
+  // With the image that has it.
+  std::optional<std::pair<ByteView, abi::ImageEntry>> Find(const std::filesystem::path& real) const;
+
   std::vector<ByteView> images_;
 };
 

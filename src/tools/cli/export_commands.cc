@@ -103,16 +103,46 @@ Result<ExitCode> Export(Flags flags) {
 
 enum class Added : std::uint8_t { kWhole, kWithoutExpiredFiles, kIdIsTaken, kRefused };
 
-// Any diagnoses that the run has here stay.
+// A diagnosis is shown to those who may read the runs that it tells of, so it is kept once all of them are in.
+class ImportedDiagnoses {
+ public:
+  // From any thread.
+  void Add(RunId run, const std::vector<Diagnosis>& exported) {
+    const MutexLock lock(mutex_);
+    if (!exported.empty()) by_run_[run] = exported;
+  }
+
+  // Any that a run has here stay. An error keeps back no other run's.
+  Result<> Keep(const std::string& cluster) {
+    const MutexLock lock(mutex_);
+    if (by_run_.empty()) return {};
+    const std::unique_ptr<RunService> service = TRY(OpenService(cluster));
+    Result<> all;
+    for (const auto& [run, exported] : by_run_) {
+      if (const Result<> kept = KeepNew(*service, run, exported); !kept) all = kept;
+      if (!all && all.error().kind == ErrorKind::kUnavailable) break;
+    }
+    return all;
+  }
+
+ private:
+  static Result<> KeepNew(RunService& service, RunId run, const std::vector<Diagnosis>& exported) {
+    const std::vector<Diagnosis> present = TRY(service.Describe(run)).diagnoses;
+    for (const Diagnosis& diagnosis : exported) {
+      if (std::ranges::count(present, diagnosis.task, &Diagnosis::task) == 0) TRY(service.Keep(run, diagnosis));
+    }
+    return {};
+  }
+
+  Mutex mutex_;
+  std::map<RunId, std::vector<Diagnosis>> by_run_ GUARDED_BY(mutex_);
+};
+
+// With the diagnoses that the run has here, in place of the export's.
 Result<> ImportWithDiagnoses(RunService& service, Manifest manifest, BlobSource& source, RunId original,
                              std::vector<Diagnosis> present) {
-  const std::vector<Diagnosis> exported = std::exchange(manifest.diagnoses, std::move(present));
-  TRY(service.Import(manifest, source, original));
-  for (const Diagnosis& diagnosis : exported) {
-    if (std::ranges::count(manifest.diagnoses, diagnosis.task, &Diagnosis::task) == 0)
-      TRY(service.Keep(manifest.id, diagnosis));
-  }
-  return {};
+  manifest.diagnoses = std::move(present);
+  return service.Import(manifest, source, original);
 }
 
 // Under the manifest's id.
@@ -185,10 +215,14 @@ std::set<std::filesystem::path> ExportsAt(const std::filesystem::path& path) {
 }
 
 // Sets `is_held_up` if the cluster knows the run, and cannot tell whether it can read it.
-Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart, const Flags& flags, bool& is_held_up) {
+Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart, const Flags& flags,
+                         ImportedDiagnoses& diagnoses, bool& is_held_up) {
   ExportFile file = TRY(ExportFile::Open(path, apart));
   const Result<RunId> run = AddRun(*TRY(OpenService(flags.cluster)), file);
-  if (run) return run;
+  if (run) {
+    diagnoses.Add(*run, file.manifest().diagnoses);
+    return run;
+  }
   is_held_up =
       run.error().kind == ErrorKind::kUnavailable && TRY(OpenService(flags.cluster))->Summarise(file.manifest().id);
   if (!is_held_up && run.error().kind != ErrorKind::kBadInput) return run;
@@ -196,7 +230,8 @@ Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart,
 }
 
 // By way of an export, which checks every byte and makes expired files again.
-Result<RunId> ImportFromDisks(const RemovedNodes& nodes, const RemovedNodes::Wanted& wanted, const Flags& flags) {
+Result<RunId> ImportFromDisks(const RemovedNodes& nodes, const RemovedNodes::Wanted& wanted, const Flags& flags,
+                              ImportedDiagnoses& diagnoses) {
   const auto open_remaker = [&](RunId run) { return OpenRemakerOnThisHost(nodes.OpenService({}), run); };
   std::error_code no_folder;  // ScratchFolder will then say so.
   const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::temp_directory_path(no_folder)));
@@ -204,7 +239,9 @@ Result<RunId> ImportFromDisks(const RemovedNodes& nodes, const RemovedNodes::Wan
   TRY(ExportRun(*nodes.OpenService(open_remaker), wanted.run, path, {.no_trail = true}));
   CheckedFiles apart;
   ExportFile file = TRY(ExportFile::Open(path, apart));
-  return AddRun(*TRY(OpenService(flags.cluster)), file, wanted.mends ? FirstId::kOwn : FirstId::kNew);
+  const RunId run = TRY(AddRun(*TRY(OpenService(flags.cluster)), file, wanted.mends ? FirstId::kOwn : FirstId::kNew));
+  diagnoses.Add(run, file.manifest().diagnoses);
+  return run;
 }
 
 // A run of which some part is missing must not keep back the others.
@@ -222,13 +259,15 @@ Result<ExitCode> ImportDataFolders(const RemovedNodes& disks, const Flags& flags
   }
   if (runs.empty()) console.Say(fmt::format("tine: {} has no finished run that is missing", flags.file.native()));
   std::size_t failed = 0;
+  ImportedDiagnoses diagnoses;
   for (const RemovedNodes::Wanted& wanted : runs) {
-    const Result<RunId> run = ImportFromDisks(nodes, wanted, flags);
+    const Result<RunId> run = ImportFromDisks(nodes, wanted, flags, diagnoses);
     failed += !run;
     console.Say(run ? fmt::format("tine: run {} is now {}", ToString(wanted.run), ToString(*run))
                     : fmt::format("tine: cannot import run {}: {}", ToString(wanted.run), run.error().message));
     if (run) console.Print(abi::Stream::kStdout, ToString(*run) + "\n");
   }
+  TRY(diagnoses.Keep(flags.cluster));
   TRY(console.status());
   if (failed == 0) return ExitCode::kOk;
   return Fail(ErrorKind::kAbort,
@@ -249,6 +288,7 @@ Result<ExitCode> Import(const Flags& flags) {
   Mutex mutex;
   Console console;
   Result<> last_error;
+  ImportedDiagnoses diagnoses;
   const auto take_path = [&] {
     const MutexLock lock(mutex);
     return paths.empty() ? std::nullopt : std::optional(paths.extract(paths.begin()).value());
@@ -257,7 +297,7 @@ Result<ExitCode> Import(const Flags& flags) {
     CheckedFiles apart;
     while (const std::optional<std::filesystem::path> path = take_path()) {
       bool is_held_up = false;
-      const Result<RunId> run = ImportFile(*path, apart, flags, is_held_up);
+      const Result<RunId> run = ImportFile(*path, apart, flags, diagnoses, is_held_up);
       const MutexLock lock(mutex);
       if (run) {
         console.Print(abi::Stream::kStdout, ToString(*run) + "\n");
@@ -268,7 +308,9 @@ Result<ExitCode> Import(const Flags& flags) {
       if (run.error().kind != ErrorKind::kBadInput && !is_held_up) paths.clear();
     }
   });
+  const Result<> kept = diagnoses.Keep(flags.cluster);
   TRY(last_error);
+  TRY(kept);
   TRY(console.status());
   return ExitCode::kOk;
 }

@@ -38,7 +38,8 @@ Result<ExitCode> MakeImage(const Flags& flags) {
   }
   std::error_code ignored;
   const fs::path folder = fs::weakly_canonical(fs::absolute(flags.output, ignored), ignored).parent_path();
-  HostTree tree(Excluding(flags.excluded), {folder, fs::current_path(ignored)});
+  // A folder that also holds the image guards that as well as it does the files.
+  HostTree tree(Excluding(flags.excluded), {folder});
   if (flags.system) TRY(tree.AddSystem());
   for (const std::string& path : flags.paths) TRY(tree.Add(path));
   tree.ForgetTimeOf(folder);

@@ -67,6 +67,12 @@ std::string DefaultNameOf(const JobFlags& flags) {
   return list.parent_path().filename() / list.stem();
 }
 
+// It splits no letter of UTF-8.
+std::string StartOf(const std::string& text, std::size_t most_bytes) {
+  while (most_bytes > 0 && most_bytes < text.size() && (text[most_bytes] & 0xc0) == 0x80) --most_bytes;
+  return text.substr(0, most_bytes);
+}
+
 // Small enough that a reader of JSON, for which every number is a double, gets it right.
 std::uint64_t FreshSeed() {
   std::random_device entropy;
@@ -147,8 +153,10 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (job.images_) std::ranges::copy(job.images_->named(), std::back_inserter(given));
   if (fs::is_regular_file("/dev/stdin", ignored)) given.emplace_back("/dev/stdin");
   spec.provenance = ProvenanceOf(flags, given, job.piped_files_);
+  for (const auto& [name, path] : flags.input_log ? NamedPaths() : live_files) job.CheckPrivacy(path, Use::kLive);
+  for (const fs::path& path : job.source_paths_)
+    job.CheckPrivacy(path, path == flags.program ? Use::kProgram : Use::kCopied);
   if (job.images_ && !job.private_file_) job.private_file_ = job.images_->private_file();
-  if (job.private_file_) spec.groups.emplace();
   spec.is_gate = flags.is_gate;
   if (flags.name.empty()) spec.place = PlaceOfJob(flags.program, flags.tests.value_or(""));
   spec.baseline = TRY(baseline.ChooseFor(saved_runs, spec));
@@ -156,9 +164,12 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
 }
 
 JobFlags RefusalOf(const JobFlags& flags, const Error& error) {
+  constexpr std::string_view kMark = " (refused)";
+  constexpr std::size_t kMostMessageBytes = 2000;
+  const std::string name = flags.name.empty() ? DefaultNameOf(flags) : flags.name;
   return {.program = EmptyBenchPath(),
-          .arguments = {error.message},
-          .name = (flags.name.empty() ? DefaultNameOf(flags) : flags.name) + " (refused)",
+          .arguments = {StartOf(error.message, kMostMessageBytes)},
+          .name = StartOf(name, RunSpec::kMaxNameBytes - kMark.size()).append(kMark),
           .night = flags.night};
 }
 
@@ -167,6 +178,8 @@ Result<> Job::Store(RunService& service, bool attended) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
   }
   spec_.attended = attended;
+  if (attended && !spec_.given_log) CheckPrivacy("/dev/stdin", Use::kCopied);
+  if (private_file_) spec_.groups.emplace();
   if ((IsReplay(spec_) || IsTrial(spec_)) && spec_.trail_bytes == 0) {
     return Fail(ErrorKind::kBadInput, "{} is the name of `tine {}`'s own run, which is not kept; give another --name",
                 Quoted(spec_.name), IsTrial(spec_) ? "why" : "replay");
@@ -179,6 +192,7 @@ Result<> Job::Store(RunService& service, bool attended) {
 Result<RunId> Job::Submit(RunService& service) {
   spec_.submit_time = WallClock();
   const RunId run = TRY(service.Submit(service.NewId(), spec_));
+  is_submitted_ = true;
   user_files_ = {};
   images_.reset();
   other_files_.clear();
@@ -188,22 +202,23 @@ Result<RunId> Job::Submit(RunService& service) {
 Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
   source_paths_.push_back(path);
   const FileRef file = TRY(user_files_.Add(path));
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
-    piped_files_.push_back(file);
-  } else if (!private_file_ && IsPrivate(path, status)) {
-    private_file_ = path;
-  }
+  if (std::error_code ignored; !fs::is_regular_file(path, ignored)) piped_files_.push_back(file);
   return file;
 }
 
-bool Job::IsPrivate(const fs::path& path, const struct stat& status) const {
-  // Neither a packed folder, which has no name, nor a file of Tine's own.
-  if (status.st_nlink == 0 || status.st_size == 0 || path.native().starts_with(SupportFile("").native())) return false;
-  if (IsOwnersOnly(status)) return true;
-  const bool is_program = spec_.job.program.size == 0;  // It is added first, and is meant to be shared.
+void Job::CheckPrivacy(const fs::path& path, Use use) {
+  if (private_file_ || path.native().starts_with(SupportFile("").native())) return;
+  struct stat status {};
+  const bool is_there = stat(path.c_str(), &status) == 0;
+  // A packed folder has no name. A live file may be made or filled later.
+  if (use != Use::kLive && (!is_there || !S_ISREG(status.st_mode) || status.st_nlink == 0 || status.st_size == 0))
+    return;
   std::error_code ignored;
-  return !is_program && IsInClosedFolder(fs::canonical(path, ignored), bases_);
+  const fs::path real = fs::weakly_canonical(fs::absolute(path, ignored), ignored);
+  // A program is meant to be shared.
+  if ((is_there && IsOwnersOnly(status)) || (use != Use::kProgram && IsInClosedFolder(real, bases_))) {
+    private_file_ = path == "/dev/stdin" ? real : path;
+  }
 }
 
 Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {

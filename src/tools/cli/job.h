@@ -69,10 +69,14 @@ class Job {
   Result<> Store(RunService& service, bool attended);
   // Call it once, after Store.
   Result<RunId> Submit(RunService& service);
+  bool is_submitted() const { return is_submitted_; }
 
  private:
+  enum class Use : std::uint8_t { kProgram, kCopied, kLive };
+
   Result<FileRef> AddFile(const std::filesystem::path& path);
-  bool IsPrivate(const std::filesystem::path& path, const struct stat& status) const;
+  // For each file whose contents reach the run.
+  void CheckPrivacy(const std::filesystem::path& path, Use use);
   Result<> AddProgram(const JobFlags& flags, const std::optional<ListFile>& list);
   Result<> AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs);
   // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the variables, the inputs
@@ -83,6 +87,7 @@ class Job {
   Result<> TakeLogFrom(RunService& saved_runs, const std::string& run);
 
   RunSpec spec_;
+  bool is_submitted_ = false;
   std::uint64_t rules_version_ = 0;  // Its program's.
   LocalFiles user_files_;
   std::vector<FileRef> piped_files_;

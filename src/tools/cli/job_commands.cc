@@ -99,46 +99,44 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
   return cluster->Keep(std::move(manifest));
 }
 
-Result<Job> Prepare(const Flags& flags, RunService& service) {
-  Result<Job> job = Job::Prepare(flags.job, service);
-  if (job) {
+// Whatever keeps the job from becoming a run is recorded in its night, unless the cluster cannot be reached.
+Result<ExitCode> WithJob(const Flags& flags, Result<ExitCode> (*start)(const Flags&, RunService&, Job&)) {
+  bool is_submitted = false;
+  const Result<ExitCode> code = [&]() -> Result<ExitCode> {
+    TRY(DiscardEarlierReports(flags.destinations, flags.job));
+    const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
+    Job job = TRY(Job::Prepare(flags.job, *service));
     WarnIfToolsCannotStart(flags.job.program, flags.cluster);
-    for (const std::string& warning : job->warnings()) Console().Say("tine: warning: " + OneLine(warning));
-  } else if (job.error().kind != ErrorKind::kUnavailable) {
-    return std::unexpected(RecordRefusal(flags.job, job.error(), service));
-  }
-  return job;
+    for (const std::string& warning : job.warnings()) Console().Say("tine: warning: " + OneLine(warning));
+    const Result<ExitCode> ended = start(flags, *service, job);
+    is_submitted = job.is_submitted();
+    return ended;
+  }();
+  if (code || is_submitted || code.error().kind == ErrorKind::kUnavailable) return code;
+  return std::unexpected(RecordRefusal(flags.job, code.error(), flags.cluster));
 }
 
-Result<ExitCode> Run(const Flags& flags) {
-  TRY(DiscardEarlierReports(flags.destinations, flags.job));
-  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
-  Job job = TRY(Prepare(flags, *service));
+Result<ExitCode> Run(const Flags& flags, RunService& service, Job& job) {
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
-  if (const Result<> prepared = PrepareDestinations(destinations); !prepared) {
-    return std::unexpected(RecordRefusal(flags.job, prepared.error(), *service));
-  }
+  TRY(PrepareDestinations(destinations));
   Console console;
   std::optional<Interruption> interruption;
   if (flags.cluster.empty() && flags.nodes) {
-    return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, *service, flags, interruption, console)),
+    return Deliver(service, flags.cluster, TRY(AttendOnPrivateCluster(job, service, flags, interruption, console)),
                    destinations, console, flags.resources.memory_bytes);
   }
   if (!flags.cluster.empty() && (flags.nodes || flags.resources.any())) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
   if (!destinations.out_folder.empty()) destinations.mirrors = std::make_shared<Mirrors>(destinations.out_folder);
-  return Deliver(*service, flags.cluster,
-                 TRY(Attend(job, *service, flags.cluster, interruption, console, &destinations)), destinations, console,
-                 flags.resources.memory_bytes);
+  return Deliver(service, flags.cluster, TRY(Attend(job, service, flags.cluster, interruption, console, &destinations)),
+                 destinations, console, flags.resources.memory_bytes);
 }
 
-Result<ExitCode> Submit(const Flags& flags) {
-  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
-  Job job = TRY(Prepare(flags, *service));
-  TRY(job.Store(*service, /*attended=*/false));
-  const RunId run = TRY(job.Submit(*service));
+Result<ExitCode> Submit(const Flags& flags, RunService& service, Job& job) {
+  TRY(job.Store(service, /*attended=*/false));
+  const RunId run = TRY(job.Submit(service));
   WarnIfPrivate(job, flags.cluster);
   Console console;
   console.Print(abi::Stream::kStdout, ToString(run) + "\n");
@@ -310,12 +308,14 @@ void AddJobCommands(CommandLine& command_line) {
     });
   };
 
-  CLI::App& run = add("run", "Submit a job, wait for it, and print its text", Run);
+  CLI::App& run = add("run", "Submit a job, wait for it, and print its text",
+                      [](const Flags& given) { return WithJob(given, Run); });
   AddJobOptions(run, *flags);
   AddNodesOption(run, flags->nodes, "Run on a cluster of this many nodes, started on this host for this run");
   AddDestinationOptions(run, flags->destinations);
 
-  AddJobOptions(add("submit", "Submit a job, print the run's id, and return", Submit), *flags);
+  const auto submit = [](const Flags& given) { return WithJob(given, Submit); };
+  AddJobOptions(add("submit", "Submit a job, print the run's id, and return", submit), *flags);
 
   CLI::App& wait = add("wait", "Wait for a run, or fetch a finished one, and print its text", Wait);
   AddRunOrNight(wait, flags->run, flags->night);

@@ -47,18 +47,15 @@ std::optional<fs::path> EndOfLink(const fs::path& link, OwnFiles& own) {
   return IsImage(end) ? std::nullopt : std::optional(end);
 }
 
-// A folder that an image has only on the way to something else lacks the rest of its entries. Such a one has the time
-// of its newest entry, but so may one that is whole.
+// A folder that an image has only on the way to something else lacks the rest of its entries.
 bool HasWhole(const ImageStack& image, const fs::path& real) {
-  const ImageStack::Entry own = image.At(real);
-  if (!S_ISDIR(own.mode)) return own.mode != 0;
-  std::vector<fs::path> entries;
-  std::uint64_t newest_ns = 0;
+  if (const std::uint16_t mode = image.At(real).mode; !S_ISDIR(mode)) return mode != 0;
+  if (image.HasOwnTime(real)) return true;
   std::error_code error;
   for (fs::directory_iterator entry(real, error), end; !error && entry != end; entry.increment(error)) {
-    newest_ns = std::max(newest_ns, image.At(entries.emplace_back(entry->path())).time_ns);
+    if (!HasWhole(image, entry->path())) return false;
   }
-  return newest_ns != own.time_ns || std::ranges::all_of(entries, std::bind_front(HasWhole, std::cref(image)));
+  return true;
 }
 
 // Where a link leads in the images, unless they lack a folder that it goes up from.
@@ -78,7 +75,7 @@ std::optional<fs::path> FollowIn(const ImageStack& images, const fs::path& link)
 fs::path EmptyBenchPath() { return SupportFile("empty-bench"); }
 
 std::optional<FileTraits> TraitsOf(const fs::path& file) {
-  struct stat status{};
+  struct stat status {};
   if (stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   FileTraits traits = {.mode = static_cast<std::uint16_t>((status.st_mode & ALLPERMS) | S_IRUSR),
                        .time_ns = TimeOf(status)};

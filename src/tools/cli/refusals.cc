@@ -9,10 +9,11 @@
 namespace tine {
 namespace {
 
-Result<RunId> SubmitRefusal(const JobFlags& flags, const Error& error, RunService& service) {
-  Job refusal = TRY(Job::Prepare(RefusalOf(flags, error), service));
-  TRY(refusal.Store(service, /*attended=*/false));
-  return refusal.Submit(service);
+Result<RunId> SubmitRefusal(const JobFlags& flags, const Error& error, const std::string& cluster) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(cluster));
+  Job refusal = TRY(Job::Prepare(RefusalOf(flags, error), *service));
+  TRY(refusal.Store(*service, /*attended=*/false));
+  return refusal.Submit(*service);
 }
 
 // Empty if it is not there, or if another flag stands in its place.
@@ -27,9 +28,9 @@ std::string ValueOf(std::string_view flag, std::span<char* const> words) {
 
 }  // namespace
 
-Error RecordRefusal(const JobFlags& flags, Error error, RunService& service) {
+Error RecordRefusal(const JobFlags& flags, Error error, const std::string& cluster) {
   if (flags.night.empty() || error.message.starts_with(kNothingToRetry)) return error;
-  if (const Result<RunId> run = SubmitRefusal(flags, error, service)) {
+  if (const Result<RunId> run = SubmitRefusal(flags, error, cluster)) {
     error.message += fmt::format("\nthe night has that as a run that fails, until `tine rm {}`", ToString(*run));
   }
   return error;
@@ -42,8 +43,7 @@ Error RecordRefusedCommand(std::span<char* const> words, Error error) {
   if (flags.name.empty()) flags.name = fmt::format("tine {}", command);
   std::string cluster = ValueOf("--cluster", words);
   if (const char* usual = std::getenv("TINE_CLUSTER"); usual != nullptr && cluster.empty()) cluster = usual;
-  const Result<std::unique_ptr<RunService>> service = OpenService(cluster);
-  return service ? RecordRefusal(flags, std::move(error), **service) : error;
+  return RecordRefusal(flags, std::move(error), cluster);
 }
 
 }  // namespace tine

@@ -8,7 +8,7 @@
 namespace tine {
 
 // Leaves a run that fails in the job's night, if it has one. Returns the error, which then says so.
-Error RecordRefusal(const JobFlags& flags, Error error, RunService& service);
+Error RecordRefusal(const JobFlags& flags, Error error, const std::string& cluster);
 
 // The same, for a command line that could not be parsed. `words` follow "tine".
 Error RecordRefusedCommand(std::span<char* const> words, Error error);
