@@ -63,6 +63,10 @@ bool LacksItsSeed(const TestPart& test) {
   return test.setup().has_several_seeds && test.SeededTexts().empty() && !NamesSeed(test, WithoutLogOfIcarus(test));
 }
 
+bool HasSeedOnlyInWords(const TestPart& test) {
+  return test.setup().has_several_seeds && test.setup().seeded_files.empty();
+}
+
 bool HasSeedOnlyInPlusargs(const TestPart& test) {
   static const LazyRE2 kPlusarg = {.pattern_ = R"((^|[\s"'])\+[^\s;&|]+)", .options_ = RE2::Latin1};
   const auto has_it_elsewhere = [&](std::string word) {

@@ -15,6 +15,8 @@ std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& 
 bool LacksItsSeed(const TestPart& test);
 // Whether it is one of several seeds, and has {seed} nowhere but in plusargs.
 bool HasSeedOnlyInPlusargs(const TestPart& test);
+// Whether it is one of several seeds, and that chose none of its `files`.
+bool HasSeedOnlyInWords(const TestPart& test);
 
 // The files that are searched as its text is, each after `prefix`: its `logs`, and any that has the name of its text.
 std::vector<std::string> LogGlobsOf(const TestPart& test, std::string_view prefix);

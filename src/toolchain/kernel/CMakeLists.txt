@@ -8,6 +8,7 @@ add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                debug/requests.cc debug/stops.cc debug/unseen_files.cc debug/watches.cc
                memory/address_space.cc memory/file_mappings.cc memory/memory_calls.cc memory/opened_code.cc memory/user.cc
                process/chance.cc process/cocotb_results.cc process/icarus_design.cc process/leftovers.cc process/simulators.cc
+               process/seeded_words.cc process/simulator_output.cc
                process/clocks.cc process/dispatch.cc process/exec.cc process/futex.cc process/identity_calls.cc
                process/core_dump.cc process/process_descriptor.cc
                process/life_calls.cc process/loader.cc process/machine.cc process/main_loop.cc process/process.cc

@@ -3,6 +3,7 @@
 #include "toolchain/kernel/files/disk_files.h"
 #include "toolchain/kernel/memory/file_mappings.h"
 #include "toolchain/kernel/process/calls.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
@@ -21,6 +22,7 @@ template <bool kWrites>
 CallResult Transfer(int descriptor, File::Offset offset, const auto& make_buffers) {
   const FilePointer file = TRY(FileToUse(descriptor, kWrites, offset));
   Buffers buffers = TRY(make_buffers(kWrites ? PROT_READ : PROT_WRITE));
+  if (kWrites && ThisCall().done == 0) NoteWrite(descriptor, *file, buffers);
   if (kWrites) return WriteAll(file, buffers, true, [&] { return file->Write(buffers, offset); });
   const CallResult count = file->Read(buffers, offset);
   return count == Error(EAGAIN) ? WaitForFile(file, POLLIN) : count;

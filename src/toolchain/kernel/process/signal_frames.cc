@@ -4,6 +4,7 @@
 #include "toolchain/kernel/debug/stops.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
@@ -91,6 +92,7 @@ bool IsOnSignalStack(const Thread& thread) {
 
 void StartHandler(Thread& thread, int signal) {
   if (IsDebugged()) StopBeforeHandler(signal);
+  NoteHandledSignal(*thread.process, signal);
   SignalAction& action = thread.process->actions[signal];
   const Result<Address> frame_at = PushFrame(thread, *TakeSignal(thread, SetOf(signal)));
   if (!frame_at) {

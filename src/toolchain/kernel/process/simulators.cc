@@ -10,10 +10,13 @@
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/file.h"
 #include "toolchain/kernel/files/paths.h"
+#include "toolchain/kernel/process/chance.h"
 #include "toolchain/kernel/process/cocotb_results.h"
 #include "toolchain/kernel/process/icarus_design.h"
 #include "toolchain/kernel/process/process.h"
+#include "toolchain/kernel/process/seeded_words.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/simulator_output.h"
 
 namespace tine::kernel {
 namespace {
@@ -24,6 +27,8 @@ struct Simulator {
   std::string name;  // Empty if it is known only for having loaded cocotb.
   bool exits_at_stop = false;
   std::optional<Nanoseconds> began_cocotb;
+  int handled_signal = 0;  // One that told it to end. Icarus then exits as if its bench had finished.
+  SimulatorOutput output;
 };
 
 struct Seen {
@@ -122,33 +127,59 @@ void CheckCocotbsResults(Process& process, Nanoseconds began) {
   if (results.tests_run == 0) Object(Text("cocotb ran no test, by its ", BaseName(name)));
 }
 
-// The subject of an objection to its status: ">" and the file that has its text, if one has. Only the judge knows
-// whether that is one of the test's logs.
-std::string SubjectOfStatus(Process& process) {
-  const Result<Descriptors::Slot*> slot = process.descriptors.Find(1);
-  if (!slot || !S_ISREG((*slot)->file->inode()->mode)) return "";
-  const std::string path = (*slot)->file->inode()->Path();
-  return path.contains('\n') ? ">" : Text(">", path);
+// See abi::command::kSubjectOfStatus. Only the judge knows which files are the test's logs.
+std::string SubjectOfStatus(const SimulatorOutput& output, bool may_be_told) {
+  constexpr std::size_t kMostBytes = 3500;
+  const std::string start = Text(abi::command::kSubjectOfStatus, may_be_told && output.has_said_why() ? "1" : "0");
+  const Result<Descriptors::Slot*> slot = ThisProcess().descriptors.Find(1);
+  const std::optional<std::string> last_line = output.LastLine();
+  if (!slot || !S_ISREG((*slot)->file->inode()->mode) || !last_line || last_line->contains('\0')) return start;
+  const std::string folder = Text(reinterpret_cast<const char*>(&launch()) + abi::command::Launch::kStringsOffset, "/");
+  std::string subject = start + '\0' + *last_line;
+  for (const InodePointer& file : output.files()) {
+    const std::string path = file->Path();
+    if (path.starts_with(folder)) subject += '\0' + path.substr(folder.size());
+  }
+  return subject.size() > kMostBytes || subject.contains('\n') ? start : subject;
 }
 
 void CheckStatus(const Simulator& simulator, int wait_status) {
   constexpr std::array kCrashes = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
-  const std::string subject = SubjectOfStatus(ThisProcess());
-  const bool is_first = ThisProcess().id == kFirstProcessId;
-  if (WIFSIGNALED(wait_status)) {
-    const int signal = WTERMSIG(wait_status);
+  // The status of the first process is the test's, so that needs no objection.
+  const bool is_shown = ThisProcess().id == kFirstProcessId && wait_status != 0;
+  if (const int signal = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : simulator.handled_signal; signal != 0) {
     const std::string sentence = Text(simulator.name, " was killed by ", SignalName(signal));
     // A script may kill a simulator that has served it. Then, as at $stop, a `pass` or an `expect` decides.
     const bool is_cut_short = signal == SIGPIPE || (launch().options & abi::command::kSeesStops) != 0;
-    if (std::ranges::count(kCrashes, signal) > 0) {
-      Object(sentence);
-    } else if (is_cut_short && !is_first) {
-      Object(subject.empty() ? sentence : subject, sentence);
-    }
-  } else if (WEXITSTATUS(wait_status) == 1 && simulator.exits_at_stop) {
+    if (std::ranges::count(kCrashes, signal) > 0) return Object(sentence);
+    if (is_cut_short && !is_shown) return Object(SubjectOfStatus(simulator.output, /*may_be_told=*/false), sentence);
+    if (WIFSIGNALED(wait_status)) return;
+  }
+  const std::string subject = SubjectOfStatus(simulator.output, /*may_be_told=*/true);
+  if (WEXITSTATUS(wait_status) == 1 && simulator.exits_at_stop) {
     Object(subject, "vvp ended at $stop, or at an error");
-  } else if (WEXITSTATUS(wait_status) != 0 && !is_first) {
+  } else if (WEXITSTATUS(wait_status) != 0 && !is_shown) {
     Object(subject, Text(simulator.name, " exited with status ", WEXITSTATUS(wait_status)));
+  }
+}
+
+// With some of its back ends, GHDL leaves the simulation to a child.
+Simulator* SimulatorOf(const Process* process) {
+  std::map<int, Simulator>& running = State().running;
+  for (; process != nullptr && !running.empty(); process = process->parent) {
+    if (const auto found = running.find(process->id); found != running.end()) return &found->second;
+  }
+  return nullptr;
+}
+
+// Those that it holds may be ones to which it had nothing to write.
+void NoteFilesOf(Process& process, SimulatorOutput& output) {
+  NoteOutputOfSimulator(process.folder);
+  for (int number = 0; number < process.descriptors.end(); ++number) {
+    const Result<Descriptors::Slot*> slot = process.descriptors.Find(number);
+    if (!slot || !(*slot)->file->is_writable() || !S_ISREG((*slot)->file->inode()->mode)) continue;
+    NoteOutputOfSimulator((*slot)->file->inode());
+    if (number == 1) output.AddFile((*slot)->file->inode());
   }
 }
 
@@ -177,10 +208,29 @@ void NoteLibrary(const Inode& library) {
                                       !ValueIn(*process.arguments, "+ntb_random_seed=");
 }
 
+void NoteWrite(int descriptor, const File& file, const Buffers& bytes) {
+  Simulator* const simulator = SimulatorOf(&ThisProcess());
+  if (S_ISREG(file.inode()->mode) && (simulator != nullptr || ThisProcess().name == "tee")) {
+    NoteOutputOfSimulator(file.inode());
+  }
+  if (simulator == nullptr) return;
+  if (descriptor != 2) simulator->output.AddFile(file.inode());
+  if (descriptor == 1 || descriptor == 2) simulator->output.AddText(descriptor, bytes);
+}
+
+void NoteHandledSignal(const Process& process, int signal) {
+  constexpr std::array kRequestsToEnd = {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGXCPU};
+  const auto found = State().running.find(process.id);
+  if (found != State().running.end() && std::ranges::count(kRequestsToEnd, signal) > 0) {
+    found->second.handled_signal = signal;
+  }
+}
+
 void NoteEndOfSimulator(int wait_status) {
-  const auto ended = State().running.extract(ThisProcess().id);
+  auto ended = State().running.extract(ThisProcess().id);
   if (!ended) return;
-  const Simulator& simulator = ended.mapped();
+  Simulator& simulator = ended.mapped();
+  NoteFilesOf(ThisProcess(), simulator.output);
   State().has_run_any = true;
   if (simulator.began_cocotb) CheckCocotbsResults(ThisProcess(), *simulator.began_cocotb);
   if (!simulator.name.empty()) CheckStatus(simulator, wait_status);
@@ -196,6 +246,10 @@ void ReportSimulators(bool is_cut_short) {
     if (!seen.unread_seed.empty() && !seen.may_have_read_seed) {
       Object(Text("its seed did not reach Icarus, whose design never asks for ", seen.unread_seed,
                   "; spell that plusarg as the bench does"));
+    }
+    if (const std::optional<std::string> name = OnlyUseOfSeed(); name && seen.has_run_any && !HasMetChance()) {
+      Object(Text("its seed did not reach the simulator, and only names its output, as in ", *name,
+                  R"(; pass it on, as in args = ["+seed={seed}"])"));
     }
     if (seen.has_run_icarus && !seen.plusargs.empty()) {
       Object(Text("vvp was given none of the test's plusargs, such as ", *seen.plusargs.begin(),
