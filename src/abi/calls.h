@@ -251,7 +251,8 @@ struct Warn {
   // kRepeat: a test passes, but is the same run as those of its other seeds. kSeeds: it exits or aborts with a failure,
   // and would have failed for its seeds anyway. The node keeps that only if it might excuse the failure.
   // kUnread, from rules 16: the path of a file that a test wanted to read. It fails if the submitter had that.
-  enum class Kind : std::uint8_t { kCall, kFile, kVariable, kRepeat, kSeeds, kUnread, kLast = kUnread };
+  // kKept, likewise: the name of an output that begins as a copy of an input. The node keeps that only for a log.
+  enum class Kind : std::uint8_t { kCall, kFile, kVariable, kRepeat, kSeeds, kUnread, kKept, kLast = kKept };
   Buffer text;  // For kVariable, just the name of one that was asked for in vain. The node words it, or drops it.
   Kind kind;
 };

@@ -144,6 +144,7 @@ struct Message {
     // With kMayObject, and at the end: why a simulator showed no success. That follows a line with its subject, such as
     // the name of one of cocotb's tests. An error in the text that has the subject has told of it already.
     kObjection = 24,
+    kGivenBytes = 25,  // With kMayObject: the size of the last output's start that is still as an image had it.
   };
   static constexpr std::uint32_t kMostPayloadBytes = 64 << 10;
 

@@ -77,8 +77,9 @@ struct CommandOutcome {
   std::vector<std::string> missing_files;
   std::map<std::string, std::uint16_t> modes;  // Of outputs. Only with abi::command::kTellsOfTree, and not for a step.
   std::vector<Objection> objections;
-  std::string passed_names;  // With abi::command::kPassesFilesOn: encoded abi::PassedNames.
-  std::uint64_t calls = 0;   // Log this for kTimedOut.
+  std::map<std::string, std::uint64_t> given_bytes;  // Of each output that still begins with an image's bytes.
+  std::string passed_names;                          // With abi::command::kPassesFilesOn: encoded abi::PassedNames.
+  std::uint64_t calls = 0;                           // Log this for kTimedOut.
   std::uint64_t ticks = 0;   // Those that were counted. Without `max_ticks`, a thread that is alone has none counted.
   std::uint64_t digest = 0;  // Of all its system calls, for comparing two runs.
   bool has_met_chance = false;  // See abi::command::End.

@@ -108,6 +108,11 @@ Result<bool> KernelMessages::Obey(Message::Kind kind, ByteView payload) {
       return AddSentence(outcome_.missing_files, payload);
     case kObjection:
       return AddObjection(outcome_.objections, AsText(payload));
+    case kGivenBytes: {
+      const auto size = TakeFront<std::uint64_t>(payload);
+      for (const std::string& output : last_names_) outcome_.given_bytes[output] = size.value_or(0);
+      return size.has_value();
+    }
     case kOutput:
       return AddOutput(payload);
     case kPassedName:

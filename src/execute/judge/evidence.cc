@@ -98,7 +98,7 @@ void Evidence::See(const LineSearch::Seen& line) {
     last_error_ = line.error.substr(0, Finding::kMostTextBytes);
     return;
   }
-  if (const std::uint64_t skipped = part_.BytesOfBefore(line.file); skipped == 0 || line.end_offset > skipped + 1)
+  if (const std::uint64_t skipped = part_.OldBytesOf(line.file); skipped == 0 || line.end_offset > skipped + 1)
     libraries_.See(line.file, line.number, line.end_offset, line.text);
   if (part_.is_command) return SeeSimulators(line);
   // No list can give a bench a file by such a path, and nothing tells whether a plain run has one there.

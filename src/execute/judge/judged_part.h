@@ -10,6 +10,7 @@
 #include "data/store/file.h"
 #include "execute/judge/finding.h"
 #include "execute/judge/text_logs.h"
+#include "execute/judge/text_order.h"
 #include "execute/judge/waivers.h"
 
 namespace tine {
@@ -40,9 +41,9 @@ struct JudgedPart {
     std::string sentence;
   };
 
-  std::uint64_t BytesOfBefore(const std::string& log) const {
-    const auto found = bytes_of_before.find(log);
-    return found == bytes_of_before.end() ? 0 : found->second;
+  std::uint64_t OldBytesOf(const std::string& log) const {
+    const auto found = old_bytes.find(log);
+    return found == old_bytes.end() ? 0 : found->second;
   }
 
   std::string_view test;  // Its name.
@@ -57,10 +58,12 @@ struct JudgedPart {
   std::optional<std::string> pass, fail, excuse;
   std::span<const Waiver> waivers;
   std::map<std::string, FileRef> expect;
-  std::vector<std::string> logs;                         // The files to search, with its text first.
-  std::vector<std::string> unwritten_logs;               // Of those that `logs` names.
-  std::map<std::string, std::uint64_t> lines_before;     // By log: the text of earlier parts, which is to be put first.
-  std::map<std::string, std::uint64_t> bytes_of_before;  // By log: its start that `before` wrote, which is no evidence.
+  std::vector<std::string> logs;                      // The files to search, with its text first.
+  std::vector<std::string> unwritten_logs;            // Of those that `logs` names.
+  std::map<std::string, std::uint64_t> lines_before;  // By log: the text of earlier parts, which is to be put first.
+  // By log: its start that `before` wrote, or that the test was given. That is no evidence.
+  std::map<std::string, std::uint64_t> old_bytes;
+  const TextOrder* order = nullptr;  // Null if its list is not judged by that.
 
   std::vector<Objection> objections;
   bool has_own_evidence = false;  // Its test has a `pass` or an `expect`, whichever part is to meet that.

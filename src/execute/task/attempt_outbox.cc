@@ -45,7 +45,10 @@ Result<> Attempt::EmptyOutbox() {
   for (const OutboxContents::FileChange& change : outbox_.file_changes()) TRY(Apply(change, files_));
   if (outbox_.texts().empty()) return {};
   // A test's streams are separate files.
-  if (test_.is_test()) return AddTexts(OneForEachStream(outbox_.texts()), test_);
+  if (test_.is_test()) {
+    TRY(test_.NoteOrder(outbox_.texts()));
+    return AddTexts(OneForEachStream(outbox_.texts()), test_);
+  }
   TRY(AddTexts(outbox_.texts(), test_));
   return PublishOrHoldText();
 }

@@ -242,6 +242,8 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
   for (const auto& [subject, sentence] : outcome.objections) {
     objections.push_back({subject.starts_with(in_folder) ? ">" + subject.substr(in_folder.size()) : subject, sentence});
   }
+  given_bytes_ = outcome.given_bytes;
+  if (step_ == nullptr) test_.set_given_bytes(given_bytes_);
   test_.set_objections(std::move(objections));
   TRY(test_.Conclude(result, blobs_));
   AddOutputModes(outcome.modes, test_.name(), blobs_.task(), result);

@@ -23,7 +23,8 @@ class CommandAttempt final : private CommandHost {
   std::chrono::nanoseconds own_processor_time() const { return usage_.processor_time - earlier_time_; }
   // Of images, which no test on this node had needed before.
   std::uint64_t loaded_bytes() const { return loaded_bytes_; }
-  // These two are for a step.
+  // These three are for a step.
+  const ByteCounts& given_bytes() const { return given_bytes_; }
   const std::string& passed_names() const { return passed_names_; }
   bool has_met_seed() const { return has_met_seed_; }
 
@@ -78,6 +79,7 @@ class CommandAttempt final : private CommandHost {
   bool is_judged_ = false;  // It has ended, and its log has how.
   bool is_parting_ = false;
   std::string passed_names_;
+  ByteCounts given_bytes_;
   bool has_met_seed_ = false;
   DraftFile* output_ = nullptr;
   CommandUsage usage_;

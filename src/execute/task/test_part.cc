@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "base/glob.h"
 #include "base/relative_name.h"
 #include "execute/judge/compiled_pattern.h"
 #include "execute/judge/line_search.h"
@@ -33,6 +34,10 @@ std::string DescribeConflict(const Conflict& conflict) {
   const std::string reason =
       fmt::format("conflict: tasks {} and {} both {}", conflict.other.ToString(), conflict.task.ToString(), what);
   return conflict.explanation.empty() ? reason : reason + "\n" + conflict.explanation;
+}
+
+std::string DescribeKeptLog(const std::string& log) {
+  return fmt::format("a test was given {} and did not empty it, so only the lines that it added can meet pass", log);
 }
 
 }  // namespace
@@ -150,9 +155,37 @@ bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
     if (task_.is_root()) throw TaskFault{.reason = *std::move(words)};  // No test would hear of the boot's.
     text = *std::move(words);
   }
+  if (kind == abi::Warn::Kind::kKept) {
+    const auto names = [&](const std::string& log) { return log == text || MatchesGlob(log, text); };
+    if (FindGiven(text) == nullptr || std::ranges::none_of(FillInSeed(setup().logs), names)) return false;
+    if (task_.is_root()) {  // No test would hear of the boot's.
+      throw TaskFault{.reason = fmt::format("the boot was given the log {} and did not empty it; leave it out", text)};
+    }
+    text = DescribeKeptLog(text);
+  }
   if (kind != abi::Warn::Kind::kVariable) return transcriber_.AddWarning({task_, kind, std::move(text)});
   std::optional<std::string> words = DescribeWithheldVariable(text, context_.job.submitters_variables);
   return words && transcriber_.AddWarning({task_, kind, *std::move(words)});
+}
+
+const FileRef* TestPart::FindGiven(const std::string& name) const {
+  const FileRef* found = context_.job.inputs.contains(name) ? &context_.job.inputs.at(name) : nullptr;
+  for (const FileSet* files : FileSets()) {
+    if (const auto file = files->find(name); file != files->end()) found = &file->second;
+  }
+  return found;
+}
+
+TestLogs TestPart::Logs() const {
+  TestLogs logs = {.named = FillInSeed(setup().logs),
+                   .lines_before = lines_before_,
+                   .of_before = of_before_,
+                   .given_bytes = given_bytes_};
+  logs.find_kept = [this](const std::string& log) {
+    return std::ranges::count(transcriber_.warnings(), DescribeKeptLog(log), &Warning::text) > 0 ? FindGiven(log)
+                                                                                                 : nullptr;
+  };
+  return logs;
 }
 
 Hash TestPart::RandomSource(std::uint64_t calls) const {
@@ -171,8 +204,22 @@ Result<> TestPart::AddOwnText(abi::Stream stream, ByteView text) {
     return transcriber_.AddOwnText(stream, text);
   }
   if (TRY(text_.IsTooLong())) return {};  // It must be able to flush its files.
+  if (JobStreamOf(stream) == abi::Stream::kStderr) {
+    const auto [stdout_size, stderr_size] = TRY(text_.Sizes());
+    transcriber_.order_of_test().NoteStderr(text.size(), stderr_size, stdout_size);
+  }
   TRY(text_.Add(stream, text));
   if (TRY(text_.IsTooLong())) throw TaskFault{.reason = TestText::DescribeLimit()};
+  return {};
+}
+
+Result<> TestPart::NoteOrder(std::span<const OutboxContents::Text> texts) {
+  auto [stdout_size, stderr_size] = TRY(text_.Sizes());
+  for (const auto& [stream, bytes] : texts) {
+    const bool is_stderr = JobStreamOf(stream) == abi::Stream::kStderr;
+    if (is_stderr) transcriber_.order_of_test().NoteStderr(bytes.size(), stderr_size, stdout_size);
+    (is_stderr ? stderr_size : stdout_size) += bytes.size();
+  }
   return {};
 }
 
@@ -204,6 +251,7 @@ Result<JudgedPart> TestPart::PartThatEnded(const TaskResult& result) {
                     .failure = std::move(failure),
                     .timed_out = result.test && result.test->timed_out,
                     .waivers = waivers(),
+                    .order = list_->orders_text ? &transcriber_.order_of_test() : nullptr,
                     .objections = std::move(objections),
                     .has_own_evidence = HasOwnEvidence()};
 }
@@ -225,7 +273,7 @@ Result<> TestPart::WhileJudged(std::span<const std::pair<std::string, std::strin
 
 Result<Judgement> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blobs) {
   const JudgedPart part = TRY(PartThatEnded(result));
-  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_, .of_before = of_before_};
+  TestLogs logs = Logs();
   TRY(logs.Find(files_));
   logs.unwritten.clear();
   const auto moved = TRY(text_.MakeOutputs());
@@ -241,7 +289,7 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, Judgement judg
   JudgedPart part = TRY(PartThatEnded(result));
   part.are_lines_judged = judged.reason.has_value();
 
-  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_, .of_before = of_before_};
+  TestLogs logs = Logs();
   const bool needs_evidence = rules_version() >= kRulesOfEvidence;
   // Before the text is among the files, where *.log would match it.
   if (needs_evidence) TRY(logs.Find(files_));

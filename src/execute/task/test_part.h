@@ -3,6 +3,7 @@
 #include "abi/tests.h"
 #include "execute/judge/judge.h"
 #include "execute/task/command_step.h"
+#include "execute/task/outbox.h"
 #include "execute/task/runner.h"
 #include "execute/task/test_list.h"
 #include "execute/task/test_text.h"
@@ -53,6 +54,9 @@ class TestPart {
   // Throws TaskFault when the task passes its limit.
   Result<> AddOwnText(abi::Stream stream, ByteView text);
 
+  // For a test's pieces of text that are about to be added in another order.
+  Result<> NoteOrder(std::span<const OutboxContents::Text> texts);
+
   // For what its children send to that stream.
   Transcriber::Route RouteTo(abi::Stream stream) const;
 
@@ -67,6 +71,7 @@ class TestPart {
   Result<Judgement> FindErrors(const TaskResult& result, TaskBlobs& blobs);
   void set_lines_before(LineCounts lines) { lines_before_ = std::move(lines); }  // See TestLogs.
   void set_files_of_before(TestLogs::EarlierFiles files) { of_before_ = std::move(files); }
+  void set_given_bytes(ByteCounts given) { given_bytes_ = std::move(given); }
   void set_objections(std::vector<JudgedPart::Objection> objections) { objections_ = std::move(objections); }
   // Whether its test has a `pass` or an `expect`, even if this part is not to meet that.
   bool HasOwnEvidence() const;
@@ -79,6 +84,9 @@ class TestPart {
 
  private:
   Result<JudgedPart> PartThatEnded(const TaskResult& result);
+  TestLogs Logs() const;
+  // Null if it was given no file of that name.
+  const FileRef* FindGiven(const std::string& name) const;
   // `moved` is from TestText::MakeOutputs.
   Result<> WhileJudged(std::span<const std::pair<std::string, std::string>> moved);
   std::vector<std::string> WrittenArguments() const;
@@ -96,6 +104,7 @@ class TestPart {
   std::string_view step_;  // Its name, if this is for one.
   LineCounts lines_before_;
   TestLogs::EarlierFiles of_before_;
+  ByteCounts given_bytes_;
   std::vector<JudgedPart::Objection> objections_;
   TestWindow* window_ = nullptr;
   TestWindow::Viewer viewer_;

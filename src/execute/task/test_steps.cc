@@ -157,6 +157,13 @@ Result<StepRecord> TestSteps::Run(CommandStep step, const CommandSetup& command)
   TaskResult result = TRY(attempt.Run(stop_));
   usage_.processor_time += attempt.usage().processor_time;
   usage_.peak_bytes = std::max(usage_.peak_bytes, attempt.usage().peak_memory_bytes);
+  // What the earlier parts wrote comes to it as an image too.
+  ByteCounts given_bytes;
+  for (const auto& [path, size] : attempt.given_bytes()) {
+    const std::optional<std::string> name = folder_.NameOf("/" + path);
+    if (name && step.name == "after" && !step.earlier.files.contains("/" + path)) given_bytes[*name] = size;
+  }
+  test_.set_given_bytes(std::move(given_bytes));
 
   StepRecord record = {.names = attempt.passed_names(), .has_seed = attempt.has_met_seed()};
   for (const auto& [name, file] : result.files) {

@@ -18,10 +18,14 @@ Result<> TestText::Add(abi::Stream stream, ByteView text) {
   return TRY(IsTooLong()) ? Result<>() : files_.AddText(ScratchFileOf(stream), text);
 }
 
+Result<std::pair<std::uint64_t, std::uint64_t>> TestText::Sizes() {
+  const std::uint64_t of_stdout = TRY(files_.Size(ScratchFileOf(kStdout))).value_or(0);
+  return std::pair(of_stdout, TRY(files_.Size(ScratchFileOf(kStderr))).value_or(0));
+}
+
 Result<bool> TestText::IsTooLong() {
-  std::uint64_t size = 0;
-  for (const abi::Stream stream : {kStdout, kStderr}) size += TRY(files_.Size(ScratchFileOf(stream))).value_or(0);
-  return size > kMostBytes;
+  const auto [of_stdout, of_stderr] = TRY(Sizes());
+  return of_stdout + of_stderr > kMostBytes;
 }
 
 std::string TestText::DescribeLimit() {

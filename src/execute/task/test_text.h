@@ -17,6 +17,7 @@ class TestText {
 
   // Once it is too long, no more is added.
   Result<> Add(abi::Stream stream, ByteView text);
+  Result<std::pair<std::uint64_t, std::uint64_t>> Sizes();  // Of stdout and stderr.
   Result<bool> IsTooLong();
   static std::string DescribeLimit();
   // What stands in a log for bytes that are left out.

@@ -70,8 +70,8 @@ void Transcriber::AddChildSteps(const Transcript& child, Step join) {
 
 bool Transcriber::AddWarning(const Warning& warning) {
   std::vector<Warning>& all = transcript_.warnings;
-  // There are no more of those than the submitter had variables.
-  const bool has_room = warning.kind == abi::Warn::Kind::kVariable ||
+  // There are no more of those than the submitter had variables, or the test was given files.
+  const bool has_room = warning.kind == abi::Warn::Kind::kVariable || warning.kind == abi::Warn::Kind::kKept ||
                         std::ranges::count(all, warning.kind, &Warning::kind) < Warning::kMostOfAKind;
   const bool is_kept = has_room && std::ranges::count(all, warning.text, &Warning::text) == 0;
   if (is_kept) all.push_back(warning);

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "execute/judge/text_order.h"
 #include "execute/task/host.h"
 #include "execute/task/out_files.h"
 #include "execute/task/result.h"
@@ -33,6 +34,7 @@ class Transcriber {
   // Null if it has none of that kind.
   const Warning* FindWarning(abi::Warn::Kind kind) const;
   const std::vector<Warning>& warnings() const { return transcript_.warnings; }
+  TextOrder& order_of_test() { return order_of_test_; }
 
   // Does nothing, except in the root.
   Result<> Publish();
@@ -61,6 +63,7 @@ class Transcriber {
   const std::function<Result<>()> before_showing_;
   Transcript transcript_;
   std::map<abi::Stream, Route> routes_;
+  TextOrder order_of_test_;
   std::uint64_t own_text_bytes_ = 0;
   std::size_t own_pieces_ = 0;
   bool has_passed_limit_ = false;
@@ -71,7 +74,8 @@ class Transcriber {
   std::size_t published_names_ = 0;
   Hash text_checksum_;
   Hash steps_checksum_;
-  TINE_CHECKPOINTED((transcript_, routes_, own_text_bytes_, own_pieces_, has_passed_limit_, sealed_pieces_),
+  TINE_CHECKPOINTED((transcript_, routes_, order_of_test_, own_text_bytes_, own_pieces_, has_passed_limit_,
+                     sealed_pieces_),
                     (blobs_, host_, before_showing_, published_pieces_, published_steps_, published_warnings_,
                      published_names_, text_checksum_, steps_checksum_))
 };

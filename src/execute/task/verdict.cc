@@ -77,9 +77,14 @@ Result<Judgement> JudgeTest(JudgedPart part, const TestSetup& setup, const TestL
   part.lines_before = logs.lines_before;
   FilesOfTest judged(files, inputs, meanwhile);
   for (const std::string& log : logs.found) {
-    const auto earlier = logs.of_before.find(log);
-    if (earlier == logs.of_before.end() || !TRY(BeginsAsBefore(log, earlier->second, judged))) continue;
-    part.bytes_of_before[log] = earlier->second.file.contents.size;
+    std::uint64_t old_bytes = logs.given_bytes.contains(log) ? logs.given_bytes.at(log) : 0;
+    std::vector<TestLogs::Earlier> earliers;
+    if (logs.of_before.contains(log)) earliers.push_back(logs.of_before.at(log));
+    if (const FileRef* const kept = logs.find_kept(log)) earliers.push_back({.file = {.contents = *kept}});
+    for (const TestLogs::Earlier& earlier : earliers) {
+      if (TRY(BeginsAsBefore(log, earlier, judged))) old_bytes = std::max(old_bytes, earlier.file.contents.size);
+    }
+    if (old_bytes > 0) part.old_bytes[log] = old_bytes;
   }
   return Judge(part, rules_version, judged);
 }

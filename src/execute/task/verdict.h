@@ -7,6 +7,8 @@
 
 namespace tine {
 
+using ByteCounts = std::map<std::string, std::uint64_t>;  // By the name of a file.
+
 // A test's `logs`. Each stands for that file, those in that folder, or those that match that glob.
 struct TestLogs {
   // A file as `before` left it.
@@ -21,6 +23,9 @@ struct TestLogs {
   std::vector<std::string> unwritten;  // Those of `named` that stand for no file.
   LineCounts lines_before;             // The text of an earlier step is yet to be put before the test's.
   EarlierFiles of_before;
+  ByteCounts given_bytes;  // See CommandOutcome.
+  // The input that a bench opened as that log without emptying it, or null.
+  std::function<const FileRef*(const std::string& log)> find_kept;
 
   Result<> Find(OutFiles& files);
   // For a file or a folder that has since been given another name.

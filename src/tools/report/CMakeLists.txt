@@ -4,4 +4,4 @@ tine_library(report
 target_sources(tine_report PRIVATE job_history.cc job_history_text.cc)
 tine_test(report SOURCES time_left_test.cc morning_test.cc profile_test.cc test_cases_test.cc)
 target_sources(tine_report PRIVATE diagnosis_text.cc)
-target_sources(tine_report PRIVATE fair_shares.cc xml_text.cc)
+target_sources(tine_report PRIVATE fair_shares.cc judged_again.cc xml_text.cc)

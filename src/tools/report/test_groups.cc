@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "runs/run/replay_name.h"
+#include "tools/report/judged_again.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/run_digest.h"
 #include "tools/report/timeouts.h"
@@ -78,10 +79,11 @@ class Comparison {
     return added || added.error().kind == ErrorKind::kUnavailable ? added : Result<>();
   }
 
-  void Add(const RunSummary& run, const TestCases& tests) {
+  Result<> Add(RunService& service, const RunSummary& run, TestCases tests) {
     back_to_ = run.submit_time;
     ++runs_back_;
     AddEvidence(tests);
+    TRY(JudgePeersAgain(service, run, tests));
     // By identity and by name, since one of the runs may have had only some of the sections.
     std::unordered_map<std::string, Earlier> earliers;
     for (const TestCase* test : open_) earliers[test->identity()], earliers[test->name];
@@ -108,6 +110,7 @@ class Comparison {
       test->novelty = errors_.contains(*error) ? Novelty::kNewTest : Novelty::kNewError;
       return !is_in_doubt;
     });
+    return {};
   }
 
  private:
@@ -121,11 +124,37 @@ class Comparison {
   Result<> AddRun(RunService& service, const std::map<RunId, RunDigest>& digests, RunId id) {
     if (const auto digest = digests.find(id); digest != digests.end() && IsFinished(digest->second.tests.run.status)) {
       const RunTests& known = digest->second.tests;
-      if (known.run.has_named_tests()) Add(known.run, known.tests);
-      return {};
+      return known.run.has_named_tests() ? Add(service, known.run, known.tests) : Result<>();
     }
     const RunSummary run = TRY(service.Describe(id)).Summary();
-    if (run.has_named_tests()) Add(run, TRY(ReadEndedTests(service, run)));
+    return run.has_named_tests() ? Add(service, run, TRY(ReadEndedTests(service, run))) : Result<>();
+  }
+
+  // Earlier rules kept only a test's first error. Its others are looked for while a peer has any that seems new.
+  Result<> JudgePeersAgain(RunService& service, const RunSummary& run, TestCases& tests) {
+    if (std::ranges::none_of(tests, HasOnlyReason)) return {};
+    std::unordered_map<std::string, std::set<std::string>> sought;  // By identity and by name.
+    for (const TestCase* test : open_) {
+      if (HasOnlyReason(*test)) continue;
+      for (const Finding& finding : test->findings) {
+        if (finding.waiver) continue;
+        const std::string signature = signatures_.Of(SentenceOf(finding));
+        for (const std::string& key : {test->identity(), test->name}) sought[key].insert(signature);
+      }
+    }
+    SecondJudge judge(service, run.id);
+    for (TestCase& test : tests) {
+      const auto is_sought = [&] {
+        for (const std::string& sentence : SentencesOf(test)) {
+          for (const std::string& key : {test.identity(), test.name}) sought[key].erase(signatures_.Of(sentence));
+        }
+        return !sought[test.identity()].empty() || !sought[test.name].empty();
+      };
+      if (!HasOnlyReason(test) || !is_sought()) continue;
+      test.findings = TRY(judge.Judge(test));
+      is_sought();
+    }
+    AddEvidence(tests);
     return {};
   }
 
@@ -246,7 +275,7 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs, const La
       if (last == nullptr || (!before && IsAnswer(last->status))) {
         one.Stop();
       } else if (before && last->has_named_tests()) {
-        one.Add(*last, *before);
+        TRY(one.Add(service, *last, *before));
       } else {
         one.PassOver(*last);
       }

@@ -21,6 +21,10 @@ void NoteUnread(std::string_view path) {
   if (IsListed()) Warn(path, abi::Warn::Kind::kUnread);
 }
 
+void NoteKept(std::string_view name) {
+  if (IsListed()) Warn(name, abi::Warn::Kind::kKept);
+}
+
 void NoteLookedFor(std::string_view path) {
   if (task.is_root() && IsListed() && looked_for->size() < kMostLookedFor) looked_for->emplace(path);
 }

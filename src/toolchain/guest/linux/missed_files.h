@@ -11,5 +11,7 @@ void NoteUnread(std::string_view path);
 void NoteLookedFor(std::string_view path);
 // As it passes: those that it looked for and never made count as unread.
 void ReportLookedFor();
+// That output begins with bytes that it was given, which are no evidence of a pass.
+void NoteKept(std::string_view name);
 
 }  // namespace tine::guest

@@ -16,6 +16,7 @@
 #include "toolchain/guest/linux/copy_on_write.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/host_paths.h"
+#include "toolchain/guest/linux/missed_files.h"
 #include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
@@ -184,6 +185,7 @@ void CopyIfInput(File& file, std::uint64_t size_bytes, bool only_appends) {
   PrivateVector<char> fetched(IsUsersFile(file) ? bytes.size() : 0);
   if (!fetched.empty()) bytes = std::span(fetched).first(ReadUsersFile(file, 0, fetched));
   SpendOnBytes(bytes.size());
+  if (kept_bytes > 0) NoteKept(name);
   KeepDate(file.path);
   ResizeFile(name, 0);
   is_left ? LeaveUnstored(name, kept_bytes) : WriteFile(name, 0, bytes);

@@ -59,7 +59,7 @@ void Contents::SetFromImage(int image, std::uint64_t offset, std::uint64_t size)
   if (size == 0) return;
   image_ = image;
   offset_ = offset;
-  size_ = size;
+  size_ = given_end_ = size;
   for (const auto& [begin, end] : HolesInImage(image, offset, PageEnd(size))) holes_.Add(begin - offset, end - offset);
 }
 
@@ -95,6 +95,7 @@ Result<> Contents::Write(std::uint64_t offset, std::string_view bytes) {
   BeforeChange();
   Grow(offset);
   size_ = std::max(size_, offset + bytes.size());
+  if (offset <= given_begin_) given_begin_ = std::max(given_begin_, offset + bytes.size());
   Allocate(offset, bytes.size());
   WriteToSlot(offset_, offset, bytes);
   return {};
@@ -104,6 +105,7 @@ Result<> Contents::Resize(std::uint64_t size) {
   if (size > kMostFileBytes) return Error(EFBIG);
   const bool shrinks = size < size_;
   size_ = std::min(size_, size);
+  given_end_ = std::min(given_end_, size);
   BeforeChange();
   if (shrinks) {
     holes_.Fill(PageEnd(size), kMostFileBytes);

@@ -27,6 +27,8 @@ class Contents {
 
   void SetFromImage(int image, std::uint64_t offset, std::uint64_t size);
   std::uint64_t size() const { return size_; }
+  // Where the last bytes end that its image gave it, and that have not been written over since.
+  std::uint64_t given_end() const { return given_begin_ < given_end_ ? given_end_ : 0; }
   // Of all its bytes. Those of an image may not have been loaded.
   Place PlaceForViewing();
 
@@ -78,6 +80,7 @@ class Contents {
   bool may_have_bytes_past_end_ = false;
   std::uint64_t offset_ = 0;  // Zero until an own one needs a slot.
   std::uint64_t size_ = 0;
+  std::uint64_t given_begin_ = 0, given_end_ = 0;
   Holes holes_;
   std::weak_ptr<void> shared_writer_;
   std::weak_ptr<void> shared_reader_;

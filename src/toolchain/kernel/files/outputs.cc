@@ -61,6 +61,10 @@ struct Sender {
   void SendFile(const std::string& name, const std::string& output_name, const Inode& named, Inode& file) {
     const abi::command::Output output = {file.contents.OwnOffset(), file.contents.size()};
     SendToNode(MessageKind::kOutput, Text(BytesOf(output), output_name));
+    const std::uint64_t given = file.contents.given_end();
+    if (given > 0 && (launch().options & abi::command::kMayObject) != 0) {
+      SendToNode(MessageKind::kGivenBytes, Text(BytesOf(given)));
+    }
     SendMode(name, file);
     if (!IsStep()) return;
     if (S_ISLNK(named.mode)) return SendLinkToFile(name, named, file);
