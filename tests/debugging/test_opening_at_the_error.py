@@ -66,7 +66,7 @@ def test_the_first_error_is_the_one_that_failed_the_test(tine, tmp_path):
     listed = write_list(tmp_path, tests, [waiver], excuse="injected", fail="MISMATCH", args=["+verilator+error+limit+9"])
     run = tine.run("--tests", listed, verilate_text({"tb.sv": LATER})).result["run"]
     counts = {name: int(tine.check("peek", run, "--task", name, "--end", "tb.count"), 16) for name in tests}
-    assert counts == dict.fromkeys(tests, 3) | {"index": 9}
+    assert counts == dict.fromkeys(tests, 3)
 
 
 def test_a_test_that_stops_at_its_error_is_still_debugged_in_the_call_that_failed(tine, tmp_path):

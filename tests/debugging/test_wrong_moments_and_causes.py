@@ -56,7 +56,6 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3122: the end is found from the time that was printed, which is rounded")
 def test_the_end_is_at_a_fatal_whose_printed_time_is_rounded(tine):
     test = SavedTest(tine, verilate_text({"tb.sv": FAST_CLOCK}))
     assert "the count is 1001" in test.check("logs")

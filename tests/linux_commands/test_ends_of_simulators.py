@@ -81,7 +81,6 @@ def test_a_script_may_analyse_and_then_run_its_bench(tine, tmp_path):
     assert verdict(tine, tmp_path, "", GENERIC, command="ghdl -a tb.vhd && sh run.sh", args=["-gn=3"]) == "passed"
 
 
-@pytest.mark.xfail(strict=True, reason="W3748: only what `before` wrote is skipped")
 def test_a_line_of_an_earlier_plain_run_does_not_meet_pass(tine, tmp_path):
     keys = {"command": "vvp -n sim >> sim.log", "logs": ["sim.log"], "pass": "TEST PASSED"}
     assert verdict(tine, tmp_path, '$display("TEST FAILED"); $finish;', {"sim.log": "TEST PASSED\n"}, **keys) == "failed"

@@ -62,6 +62,5 @@ def test_only_a_warning_may_end_stderr_beside_a_summary(tine, tmp_path, words, c
     assert run(tine, tmp_path, f"printf '{words}\\n' >&2; {SUMMARY}", waive=WAIVE) == code
 
 
-@pytest.mark.xfail(strict=True, reason="W3740: nothing says which stream spoke last")
 def test_a_known_error_on_stderr_hides_no_later_complaint_in_plain_words(tine, tmp_path):
     assert run(tine, tmp_path, "echo 'ERROR:root:parity differs' >&2; echo 'the dump has 3, not 4'; exit 1", waive=WAIVE) == 1

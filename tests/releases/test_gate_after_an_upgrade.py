@@ -20,9 +20,19 @@ def run(tine, compile_program, tmp_path):
     return again
 
 
-@pytest.mark.xfail(strict=True, reason="B3744: a run of earlier rules has only its first error")
 def test_an_unchanged_failure_is_old_after_the_upgrade(run):
     assert run("--fail-on", "new") == 0
+
+
+@pytest.mark.parametrize("errors", [[*ERRORS, "say=%Error: tb.sv:3: framing"], ["say=%Error: tb.sv:3: framing", *ERRORS], [*ERRORS, "exit=3"]])
+def test_a_new_failure_beside_the_old_ones_is_new_after_the_upgrade(run, errors):
+    assert run("--fail-on", "new", errors=errors) == 1
+
+
+@pytest.mark.parametrize("ending", ["exit=1", "exit=3", "abort"])
+def test_an_unchanged_ending_is_old_too(run, ending, tine, compile_program, tmp_path):
+    assert run(errors=[*ERRORS, ending], bench=as_if_of_rules(15, compile_program(SUBJECT), tmp_path)) == 1
+    assert run("--fail-on", "new", errors=[*ERRORS, ending]) == 0
 
 
 def test_one_run_without_the_gate_puts_it_right(run):

@@ -167,8 +167,23 @@ void Attempt::BeginInspection(bool is_resumed) {
     if (pager.protections().FindForbidden({fault.address, fault.address + 1}, fault.write)) return false;
     return (fault.write && pager.UnguardAt(fault.address)) || TRY(pager.Fault(fault.address, fault.write));
   };
+  const auto read_file = [this](const std::string& name, std::uint64_t offset,
+                                std::size_t size) -> Result<std::string> {
+    TRY(EmptyOutbox());
+    std::string part;
+    while (part.size() < size) {
+      const Blob some = TRY(files_.ReadSome(name, offset + part.size()));
+      if (some.bytes().empty()) break;
+      part += AsText(some.bytes()).substr(0, size - part.size());
+    }
+    return part;
+  };
+  const auto visit_own_text = [this](std::uint64_t& seen_bytes, const Transcriber::Visitor& visit) -> Result<> {
+    TRY(EmptyOutbox());
+    return transcriber_.VisitOwnText(seen_bytes, visit);
+  };
   inspector_->Begin({*stage_.sandbox, guest_, children_, is_resumed, take_checkpoint, serve_fault,
-                     [this] { return ListRegions(stage_, id_.depth()); }});
+                     [this] { return ListRegions(stage_, id_.depth()); }, read_file, visit_own_text});
 }
 
 bool Attempt::RestoreRest(CheckpointReader& /*reader*/) const {

@@ -3,6 +3,7 @@
 #include "execute/sandbox/sandbox.h"
 #include "execute/task/children.h"
 #include "execute/task/guest_memory.h"
+#include "execute/task/transcriber.h"
 
 namespace tine {
 
@@ -25,6 +26,11 @@ class Inspector {
     // For code that the inspector runs by itself. False if the task may not make that access.
     std::function<Result<bool>(const PageFault&)> serve_fault;
     std::function<Result<std::vector<Region>>()> list_regions;
+    // What the node has of one of the task's files, from `offset` on. It empties the outbox, so no checkpoint may
+    // follow.
+    std::function<Result<std::string>(const std::string& name, std::uint64_t offset, std::size_t size)> read_file;
+    // Likewise. See Transcriber::VisitOwnText.
+    std::function<Result<>(std::uint64_t& seen_bytes, const Transcriber::Visitor& visit)> visit_own_text;
   };
 
   virtual ~Inspector() = default;

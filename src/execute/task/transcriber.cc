@@ -43,6 +43,20 @@ Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
   return {};
 }
 
+Result<> Transcriber::VisitOwnText(std::uint64_t& seen_bytes, const Visitor& visit) const {
+  std::vector<std::pair<abi::Stream, Blob>> unseen;  // The latest first.
+  std::uint64_t left = own_text_bytes_ - std::exchange(seen_bytes, own_text_bytes_);
+  for (auto piece = transcript_.text.rbegin(); left > 0 && piece != transcript_.text.rend(); ++piece) {
+    if (piece->task != blobs_.task()) continue;
+    const Blob text = TRY(piece->text.Read(blobs_));
+    const ByteView end = text.bytes().last(std::min(left, text.bytes().size()));
+    unseen.emplace_back(piece->stream, Blob(ToBytes(end)));
+    left -= end.size();
+  }
+  for (; !unseen.empty(); unseen.pop_back()) visit(unseen.back().first, unseen.back().second.bytes());
+  return {};
+}
+
 bool Transcriber::TakesTextPlainly() const {
   return routes_.empty() && own_text_bytes_ < kMostTextBytes / 2 && own_pieces_ < kMostPieces / 2;
 }

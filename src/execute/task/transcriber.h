@@ -21,6 +21,9 @@ class Transcriber {
 
   // Throws TaskFault when the task passes its limit, and drops all later text.
   Result<> AddOwnText(abi::Stream stream, ByteView text);
+  // Gives the task's own text after the first `seen_bytes`, of all streams together, and counts that as seen.
+  using Visitor = std::function<void(abi::Stream stream, ByteView text)>;
+  Result<> VisitOwnText(std::uint64_t& seen_bytes, const Visitor& visit) const;
   // See abi::RouteText.
   void SetRoute(abi::Stream from, Route to) { routes_.insert_or_assign(from, std::move(to)); }
   // Whether a few more MiB of text would all stay text, and be far from the limits.

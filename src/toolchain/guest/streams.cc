@@ -24,6 +24,7 @@
 #include "toolchain/guest/own_buffers.h"
 #include "toolchain/guest/stream_conflicts.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
 #include "toolchain/guest/text.h"
 
 extern "C" std::FILE* _IO_list_all;
@@ -78,14 +79,17 @@ Moment OpenFileOf(const std::FILE& file) {
   return file._fileno < kClosed ? CookieStreamOpened(&file) : OpenedAt(file._fileno);
 }
 
-// Whether a call on a stream from fopencookie has yet to return.
-bool IsInOwnFunction(const std::FILE& file) {
+// Whether a call on it has yet to return.
+bool IsInUse(const std::FILE& file) {
   struct Lock {  // glibc's _IO_lock_t.
     int word, count;
     const void* owner;
   };
-  return file._fileno < kClosed && static_cast<const Lock*>(file._lock)->owner != nullptr;
+  return static_cast<const Lock*>(file._lock)->owner != nullptr;
 }
+
+// The same, for a stream from fopencookie.
+bool IsInOwnFunction(const std::FILE& file) { return file._fileno < kClosed && IsInUse(file); }
 
 // Those that the standard streams have after sync_with_stdio(false).
 PrivateVector<std::filebuf*> StandardFileBuffers() {
@@ -136,6 +140,13 @@ void FlushStreams() {
   }
   FlushMappings();
   SendText();
+}
+
+void FlushStdoutOfTest() {
+  if (!IsWithinTest() || stdout->_IO_write_ptr <= stdout->_IO_write_base || IsInUse(*stdout)) return;
+  const auto& open = FileOf(stdout->_fileno);
+  if (open == nullptr || open->file().kind != FileKind::kText || open->file().stream != abi::Stream::kStdout) return;
+  if (MayFlush(stdout)) fflush_unlocked(stdout);
 }
 
 void UnbufferOwnFiles() {

@@ -17,6 +17,10 @@ void SetStandardBuffers();
 // Hands the node all text and file contents that are still in a buffer. If there are none, it writes to no memory.
 void FlushStreams();
 
+// Before a test writes to its stderr, so that its judge can tell which stream spoke last. The two are separate files,
+// so nothing else shows it.
+void FlushStdoutOfTest();
+
 // At the end of a child. The parent would never flush a FILE that the join brings it, so a write to one must go
 // straight to its own function, or to its descriptor, which says what is wrong.
 void UnbufferOwnFiles();

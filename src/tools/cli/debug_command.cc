@@ -151,7 +151,9 @@ Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession 
   TaskTimeline& timeline = **opened;
   SignalCommands signals(timeline, id, flags.evaluations);
   session.signals = &signals;
-  if (flags.end) when = TRY(WhereItFailed(past.saved(), id, timeline, flags, console));
+  Omissions doubts;
+  if (flags.end) when = TRY(WhereItFailed(past.saved(), id, timeline, doubts, console));
+  for (const std::string& doubt : doubts) console.Say("tine: " + doubt);
 
   // Only a Verilated model is gone by the time that its task ends.
   const bool has_models = !ModelClassesOf(timeline.program().elf()).value_or(abi::Range()).empty();

@@ -27,9 +27,10 @@ struct OpenTask {
   std::unique_ptr<TaskTimeline> timeline;
   std::unique_ptr<TaskSignals> signals;
   TaskId id;
+  Omissions doubts;  // Of the moment.
 
-  Result<When> TimeOrFailure(std::optional<std::uint64_t> time, const SignalFlags& flags, Console& console) const {
-    return time ? When{time} : WhereItFailed(past->saved(), id, *timeline, flags, console);
+  Result<When> TimeOrFailure(std::optional<std::uint64_t> time, Console& console) {
+    return time ? When{time} : WhereItFailed(past->saved(), id, *timeline, doubts, console);
   }
 };
 
@@ -132,20 +133,21 @@ bool AreOneExecution(const Manifest& one, const Manifest& other) {
 }
 
 Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
-  const OpenTask task = TRY(Open(saved, flags, console));
-  const When when = TRY(task.TimeOrFailure(flags.time, flags, console));
+  OpenTask task = TRY(Open(saved, flags, console));
+  const When when = TRY(task.TimeOrFailure(flags.time, console));
   const auto [moment, text] = TRY(task.signals->Peek(flags.place, when, flags.raw));
   if (!flags.raw && moment.evaluation > 0 && when.time != moment.time) {
     console.Say(fmt::format("tine: at time {}", moment.time));
   }
   console.Print(kStdout, flags.raw ? text : text + "\n");
-  return ExitCode::kOk;
+  return Conclude(ExitCode::kOk, task.doubts, console);
 }
 
 Result<ExitCode> BlameInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
-  const OpenTask task = TRY(Open(saved, flags, console));
-  const auto [time, old_value, new_value, assignments, code, omissions] =
-      TRY(task.signals->Blame(flags.place, TRY(task.TimeOrFailure(flags.time, flags, console))));
+  OpenTask task = TRY(Open(saved, flags, console));
+  auto [time, old_value, new_value, assignments, code, omissions] =
+      TRY(task.signals->Blame(flags.place, TRY(task.TimeOrFailure(flags.time, console))));
+  std::ranges::move(task.doubts, std::back_inserter(omissions));
   std::vector<std::string> source;
   if (!assignments.empty()) source.push_back("assigned at " + assignments);
   if (!code.empty()) source.push_back("stored by " + code);
@@ -169,8 +171,8 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
   if (ending != ".vcd" && ending != ".fst")
     return Fail(ErrorKind::kBadInput, "{}: the name must end in .vcd or .fst", flags.output.native());
   if (flags.to && flags.from > flags.to) return Fail(ErrorKind::kBadInput, "--from is after --to");
-  const OpenTask task = TRY(Open(saved, flags, console));
-  const When to = flags.from ? When{flags.to} : TRY(task.TimeOrFailure(flags.to, flags, console));
+  OpenTask task = TRY(Open(saved, flags, console));
+  const When to = flags.from ? When{flags.to} : TRY(task.TimeOrFailure(flags.to, console));
   const ChosenModel model = TRY(task.signals->ModelWith(flags.scope, to));
   const SignalList list = ListSignals(*model.model, flags.scope, kMostWordsInWave);
   if (list.signals.empty())
@@ -183,7 +185,7 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
   const std::filesystem::path draft = scratch.path() / flags.output.filename();
   const auto file = TRY(WaveFile::Create(draft, ending == ".vcd" ? WaveFile::Format::kVcd : WaveFile::Format::kFst,
                                          list.signals, model.model->time_exponent));
-  const TimeSpan covered = TRY(RecordWave(*task.timeline, model, list.signals, flags.from, to.time, *file));
+  const TimeSpan covered = TRY(RecordWave(*task.timeline, model, list.signals, flags.from, to, *file));
   TRY(file->Close());
   if (std::rename(draft.c_str(), flags.output.c_str()) != 0) return FailWithErrno(flags.output.native());
 
@@ -198,7 +200,7 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
   if (model.model->has_unread_trace) console.Say(fmt::format("tine: wires are left out: {}", kUnreadTrace));
   console.Say(fmt::format("tine: {} has {} signals, from time {} to {}", flags.output.native(), list.signals.size(),
                           covered.from, covered.to));
-  return ExitCode::kOk;
+  return Conclude(ExitCode::kOk, task.doubts, console);
 }
 
 Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags& flags, Console& console) {

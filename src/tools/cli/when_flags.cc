@@ -6,12 +6,18 @@
 
 namespace tine {
 
-Result<When> WhereItFailed(SavedRun& saved, const TaskId& task, TaskTimeline& timeline, const WhenFlags& flags,
+Result<When> WhereItFailed(SavedRun& saved, const TaskId& task, TaskTimeline& timeline, Omissions& doubts,
                            Console& console) {
-  const When when{flags.evaluations ? std::nullopt : TRY(TimeOfEarlyError(saved, task, timeline))};
-  if (when.time)
-    console.Say(fmt::format("tine: its first error was at time {}, and it went on after that", *when.time));
-  return when;
+  const FirstError error = TRY(FindFirstError(saved, task, timeline));
+  if (!error.doubt.empty())
+    doubts.push_back(error.doubt + ", so this is the task's end; give a time for another moment");
+  if (error.is_before_evaluations) {
+    console.Say("tine: its first error came before its first evaluation, and it went on after that");
+  } else if (error.has_gone_on) {
+    console.Say(
+        fmt::format("tine: its first error was at time {}, and it went on after that", error.when.time.value_or(0)));
+  }
+  return error.when;
 }
 
 CLI::Option* AddTimeOption(CLI::App& command, const std::string& name, std::optional<std::uint64_t>& time,

@@ -2,6 +2,7 @@
 
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
+#include "tools/replay/omissions.h"
 #include "tools/signals/timeline.h"
 
 namespace tine {
@@ -14,8 +15,9 @@ struct WhenFlags {
   std::optional<When> when() const { return time || end ? std::optional(When{time}) : std::nullopt; }
 };
 
-// What --end means: the time of the task's first error if it went on after that, which is then said; or else its end.
-Result<When> WhereItFailed(SavedRun& saved, const TaskId& task, TaskTimeline& timeline, const WhenFlags& flags,
+// What --end means: where the task wrote its first error if it went on after that, which is then said; or else its end.
+// If that cannot be told, it is its end, and `doubts` says why.
+Result<When> WhereItFailed(SavedRun& saved, const TaskId& task, TaskTimeline& timeline, Omissions& doubts,
                            Console& console);
 
 // Adds --time T, --end and --evaluations.

@@ -22,9 +22,8 @@ target_link_libraries(fst PUBLIC ZLIB::ZLIB)
 tine_library(signals
   SOURCES last_change.cc parallel_search.cc parting.cc probe.cc probe_binary.S probed_replay.cc sampler.cc signal_names.cc
           signal_value.cc task_signals.cc timeline.cc wave.cc wave_file.cc wave_reader.cc
-          condition.cc condition_search.cc first_error.cc
+          condition.cc condition_search.cc first_error.cc write_search.cc
   LINKS fst tine_replay tine_rtl)
-tine_test(signals SOURCES first_error_test.cc)
 add_dependencies(tine_signals tine_probe)
 set(PROBE_BINARY ${CMAKE_CURRENT_BINARY_DIR}/tine_probe)
 set_source_files_properties(probe_binary.S PROPERTIES OBJECT_DEPENDS ${PROBE_BINARY} COMPILE_DEFINITIONS PROBE_BINARY="${PROBE_BINARY}")

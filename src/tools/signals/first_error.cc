@@ -2,84 +2,195 @@
 
 #include <re2/re2.h>
 
+#include "abi/tests.h"
+#include "execute/judge/line_search.h"
 #include "execute/judge/simulator_error.h"
-#include "execute/task/test_list.h"
+#include "execute/task/step_record.h"
+#include "execute/task/test_text.h"
+#include "runs/run/test_outcomes.h"
 #include "runs/run/text_of_task.h"
+#include "tools/signals/write_search.h"
 
 namespace tine {
 namespace {
 
-// The line that a reason quotes, which is a log's or one that matches `fail`.
-std::string LineQuotedBy(const std::string& reason) {
-  static const RE2 kQuote(R"(^(?:a line matches fail: |.*?, for )(.*))", RE2::Latin1);
-  std::string line = reason;
-  RE2::PartialMatch(reason, kQuote, &line);
-  // A bench's own line that starts with a bare number may well mean an index.
-  static const RE2 kBareNumber(R"(^ *\d+ *[\]:])", RE2::Latin1);
-  return RE2::PartialMatch(line, kBareNumber) ? reason : line;
+using enum Finding::Kind;
+using Ask = std::function<HasWritten()>;
+
+// The end of a line, in a file as its running test has that.
+struct LineEnd {
+  std::string file;
+  std::uint64_t offset = 0;
+  std::string bytes;  // Those that come just before. With none, it is enough that the file is so long.
+};
+
+class TestErrors {
+ public:
+  TestErrors(SavedRun& saved, const TestList& list, std::uint32_t number)
+      : saved_(saved), name_(list.tests[number].name), setup_(list.setups[list.tests[number].setup]) {}
+
+  // The first of each file.
+  Result<std::vector<LineEnd>> Find(const TestOutcome& outcome, std::string& doubt) const {
+    Findings findings = outcome.findings.empty() ? TRY(LineOfReason(outcome.reason)) : outcome.findings;
+    const bool are_all_waived = AreAllWaived(findings);
+    const bool has_other_errors =
+        setup_.excuse || std::ranges::any_of(findings, [](auto& one) { return !!one.waiver; });
+    std::erase_if(findings, [&](const Finding& one) {
+      return one.part != Finding::Part::kMain || (one.waiver && !are_all_waived);
+    });
+    std::map<std::string, std::uint64_t> firsts;
+    for (const Finding& finding : findings) {
+      if ((finding.kind != kError && finding.kind != kFailLine) || finding.end_offset == 0) continue;
+      std::uint64_t& first = firsts.emplace(finding.file, finding.end_offset).first->second;
+      first = std::min(first, finding.end_offset);
+    }
+    if (firsts.empty() && std::ranges::count(findings, kCount, &Finding::kind) > 0) {
+      const auto is_stop = [](const LineSearch::Seen& line) { return line.text.contains("Verilog $stop, ignored"); };
+      const std::uint64_t end = has_other_errors ? 0 : TRY(EndOfFirst(kStdoutLog, is_stop));
+      if (end > 0) firsts[kStdoutLog] = end;
+      if (end == 0) doubt = "its simulator counted errors that have no line in its text or logs";
+    }
+    std::vector<LineEnd> ends;
+    ends.reserve(firsts.size());
+    for (const auto& [file, end_offset] : firsts) ends.push_back(TRY(WhileRunning(file, end_offset - 1)));
+    return ends;
+  }
+
+ private:
+  const FileRef* Saved(const std::string& output) const {
+    const auto& files = saved_.manifest().record.files;
+    const auto file = files.find(output);
+    return file == files.end() ? nullptr : &file->second;
+  }
+
+  // Earlier rules kept only the reason, which ends with the place of its line.
+  Result<Findings> LineOfReason(const std::string& reason) const {
+    static const LazyRE2 kPlace = {.pattern_ = R"(\nat (.*):(\d+)$)", .options_ = RE2::Latin1};
+    Finding finding = {.kind = kError, .part = FindingOfReason(reason).part};
+    if (reason.starts_with("UVM's summary has ") || reason.starts_with(abi::kCountedErrorReason)) finding.kind = kCount;
+    if (finding.kind == kCount || finding.part != Finding::Part::kMain) return Findings{finding};
+    if (!RE2::PartialMatch(reason, *kPlace, &finding.file, &finding.line)) return Findings();
+    finding.end_offset = TRY(EndOfFirst(finding.file, [&](auto& line) { return line.number == finding.line; }));
+    if (finding.end_offset > 0) return Findings{finding};
+    return Fail(ErrorKind::kBadInput, "the run no longer has {}, in which its first error is; give a time",
+                Printable(finding.file));
+  }
+
+  // As Finding::end_offset counts. 0 if there is no such line.
+  Result<std::uint64_t> EndOfFirst(const std::string& log,
+                                   const std::function<bool(const LineSearch::Seen&)>& is_it) const {
+    const FileRef* const file = Saved(name_ + "/" + log);
+    if (file == nullptr) return 0;
+    std::uint64_t of_before = 0;
+    if (const FileRef* const record = Saved(NameOfBeforeRecord(name_))) {
+      const StepRecord before = TRY(DecodeStepRecord(TRY(saved_.Read(*record))));
+      of_before = log == kStdoutLog ? before.stdout_text.size : log == kStderrLog ? before.stderr_text.size : 0;
+    }
+    std::uint64_t end = 0;
+    LineSearch search(std::nullopt, std::nullopt);
+    search.TellEachLine([&](const LineSearch::Seen& line) {
+      if (end == 0 && line.end_offset > of_before && is_it(line)) end = line.end_offset - of_before;
+    });
+    search.BeginFile(log);
+    const FileReader reader(saved_, *file);
+    for (std::uint64_t offset = 0; offset < file->size && end == 0; offset += kChunkBytes) {
+      search.Add(AsText(TRY(reader.Chunk(offset / kChunkBytes)).bytes()));
+    }
+    search.EndFile();
+    return end;
+  }
+
+  // Its text only grows. A log may have been as long before, with other lines.
+  Result<LineEnd> WhileRunning(const std::string& log, std::uint64_t offset) const {
+    constexpr std::uint64_t kBytesCompared = 256;
+    for (const abi::Stream stream : {abi::Stream::kStdout, abi::Stream::kStderr}) {
+      if (log == LogOf(stream)) return LineEnd{TestText::ScratchFileOf(stream), offset};
+    }
+    LineEnd end = {log, offset};
+    for (const std::string text : {kStdoutLog, kStderrLog}) {
+      if (log == text + TestText::kOwnSuffix) end.file = text;
+    }
+    const FileRef* const file = Saved(name_ + "/" + log);
+    if (file == nullptr || file->size < offset || setup_.after) return end;  // That step may have changed it.
+    const std::uint64_t size = std::min(offset, kBytesCompared);
+    end.bytes = AsText(TRY(FileReader(saved_, *file).ReadRange(offset - size, size, /*chunks_ahead=*/0)));
+    return end;
+  }
+
+  SavedRun& saved_;
+  const std::string& name_;
+  const TestSetup& setup_;
+};
+
+Ask AskForAnyOf(std::vector<LineEnd> ends) {
+  if (ends.empty()) return nullptr;
+  const HasWritten has_written = [ends = std::move(ends)](const Inspector::Subject& task) -> Result<bool> {
+    for (const LineEnd& end : ends) {
+      const std::uint64_t size = std::max<std::uint64_t>(end.bytes.size(), 1);
+      const std::string bytes = TRY(task.read_file(end.file, end.offset - std::min(end.offset, size), size));
+      if (bytes.size() == size && bytes.starts_with(end.bytes)) return true;
+    }
+    return false;
+  };
+  return [has_written] { return has_written; };
 }
 
-// With its time stamp, which the reason for the failure lacks.
-Result<std::string> FirstErrorLineOf(SavedRun& saved, const TaskId& task, const std::string& reason) {
-  constexpr std::size_t kBytesInAnyReason = 1000;
-  // A listed test's reason quotes its error, which may follow some that are excused or waived.
-  const bool is_quoted = saved.manifest().spec.job.tests.has_value();
-  SimulatorErrorFinder finder([&](std::string_view line) {
-    const std::string_view error = SimulatorErrorWithin(line).substr(0, kBytesInAnyReason);
-    return error.empty() || (is_quoted && !reason.contains(error)) ? "" : line;
-  });
-  const auto add = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
-    finder.Add(stream, AsText(text));
+HasWritten AskForErrorInText() {
+  return [finder = SimulatorErrorFinder(),
+          seen_bytes = std::uint64_t{0}](const Inspector::Subject& task) mutable -> Result<bool> {
+    TRY(task.visit_own_text(seen_bytes, [&](abi::Stream stream, ByteView text) { finder.Add(stream, AsText(text)); }));
+    return finder.is_decided();
+  };
+}
+
+// For a task that is no test of a list.
+Result<bool> MayHaveFailedByError(SavedRun& saved, const TaskId& task) {
+  const RunRecord& record = saved.manifest().record;
+  bool has_failed = task.is_root() && record.status == RunStatus::kFailed;
+  if (const std::optional<StepNumber> step = saved.StepOf(task)) {
+    has_failed = TRY(saved.StepAt(*step)).failure.has_value();
+  } else if (const std::optional<Leftover> unjoined = TRY(FindUnjoined(record, task, saved))) {
+    has_failed |= unjoined->verdict == Leftover::Verdict::kFailed;
+  }
+  // In a list, the text of such a task is not kept by itself.
+  if (!has_failed || saved.manifest().spec.job.tests) return has_failed;
+  SimulatorErrorFinder finder;
+  const auto add = [&](const TaskId& writer, abi::Stream stream, ByteView text) -> Result<> {
+    if (writer.Name() == task.Name()) finder.Add(stream, AsText(text));
     return finder.is_decided() ? Fail(ErrorKind::kCancelled, "that is enough") : Result<>();
   };
   if (const Result<> read = ReadTextOfTask(saved.manifest(), saved, task, add); !finder.is_decided()) TRY(read);
-  const std::string line = std::move(finder).Finish();
-  return line.empty() ? LineQuotedBy(reason) : line;
+  return finder.is_decided();
 }
 
-// With `clock`, its time is not the simulator's.
-Result<bool> HasOwnClock(SavedRun& saved, const TaskId& task) {
-  const JobSpec& job = saved.manifest().spec.job;
-  if (!job.tests || task.is_root()) return false;
-  const TestList list = TRY(ReadTestList(job, saved));
-  const std::uint32_t number = task.AncestorAt(1).number();
-  return number < list.tests.size() && !list.setups[list.tests[number].setup].clock.empty();
+// Null if there is no line to look for.
+Result<Ask> AskForFirstError(SavedRun& saved, const TaskId& task, std::string& doubt) {
+  const Manifest& manifest = saved.manifest();
+  if (!manifest.spec.job.tests || task.depth() != 1) {
+    return TRY(MayHaveFailedByError(saved, task)) ? Ask(AskForErrorInText) : nullptr;
+  }
+  const TestList list = TRY(ReadTestList(manifest.spec.job, saved));
+  if (task.number() >= list.tests.size()) return nullptr;
+  const TestOutcome outcome = TRY(ReadTestOutcomes(manifest.record, list, saved))[task.number()];
+  if (outcome.verdict == TestOutcome::Verdict::kUnfinished) return nullptr;
+  return AskForAnyOf(TRY(TestErrors(saved, list, task.number()).Find(outcome, doubt)));
 }
 
 }  // namespace
 
-std::optional<std::uint64_t> TimeInError(std::string_view line, std::int32_t time_exponent) {
-  static const RE2 kTime(R"((?:^ *[[@]?|UVM_(?:ERROR|FATAL)[^@\n]*@) *(\d{1,19})(?:\.(\d+))? *([munpf]?s)? *[\]:])",
-                         RE2::Latin1);
-  static const RE2 kTimeWithUnit(R"(@ *(\d{1,19})(?:\.(\d+))? *([munpf]?s):)", RE2::Latin1);
-  constexpr auto kUnits = std::to_array<std::string_view>({"s", "ms", "us", "ns", "ps", "fs"});
-  std::string whole, fraction, unit;
-  const auto has = [&](const RE2& time) { return RE2::PartialMatch(line, time, &whole, &fraction, &unit); };
-  if ((!has(kTime) && !has(kTimeWithUnit)) || (unit.empty() && !fraction.empty())) return std::nullopt;
-  const std::int64_t shift = unit.empty() ? 0 : -3 * (std::ranges::find(kUnits, unit) - kUnits.begin()) - time_exponent;
-  std::string digits = "0" + whole + fraction;
-  digits.resize(std::clamp<std::int64_t>(1 + std::ssize(whole) + shift, 1, 64), '0');
-  std::uint64_t time = 0;
-  return RE2::FullMatch(digits, R"((\d+))", &time) && time != probe::kNever ? std::optional(time) : std::nullopt;
-}
-
-Result<std::optional<std::uint64_t>> TimeOfEarlyError(SavedRun& saved, const TaskId& task, TaskTimeline& timeline) {
-  const RunRecord& record = saved.manifest().record;
-  std::optional<std::string> reason;
-  if (const std::optional<StepNumber> step = saved.StepOf(task)) reason = TRY(saved.StepAt(*step)).failure;
-  if (const std::optional<Leftover> unjoined = reason ? std::nullopt : TRY(FindUnjoined(record, task, saved))) {
-    if (unjoined->verdict == Leftover::Verdict::kFailed) reason = unjoined->reason;
+Result<FirstError> FindFirstError(SavedRun& saved, const TaskId& task, TaskTimeline& timeline) {
+  FirstError error;
+  const Ask ask = TRY(AskForFirstError(saved, task, error.doubt));
+  if (!ask) return error;
+  const Result<std::optional<WriteMoment>> written = FindWrite(timeline, ask);
+  if (!written && written.error().kind != ErrorKind::kCancelled) {
+    return FirstError{.doubt = "the point of its first error could not be found (" + written.error().message + ")"};
   }
-  if (task.is_root() && record.status == RunStatus::kFailed) reason = record.cause.reason;
-  if (!reason || TRY(HasOwnClock(saved, task))) return std::nullopt;
-  const Result<RtlDesign> design = ReadDesign(timeline.program().elf());
-  if (!design || design->models.empty()) return std::nullopt;
-  const std::optional<std::uint64_t> time =
-      TimeInError(TRY(FirstErrorLineOf(saved, task, *reason)), design->models.front().time_exponent);
-  // A bench that never advances the simulator's time has every error at 0.
-  if (time.value_or(0) == 0) return std::nullopt;
-  const Halt halt = TRY(timeline.Replay(TRY(timeline.StretchesUntil(*time)).back(), {.orders = {.until_time = *time}}));
-  return halt.is_end_of_task() ? std::nullopt : time;
+  const std::optional<WriteMoment> moment = TRY(written);
+  if (!moment) return error;
+  return FirstError{.when = {moment->time, std::max<std::uint64_t>(moment->evaluation, 1)},
+                    .has_gone_on = !moment->is_last,
+                    .is_before_evaluations = moment->evaluation == 0};
 }
 
 }  // namespace tine

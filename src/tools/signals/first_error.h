@@ -1,15 +1,19 @@
-// Where a test failed, if it went on after that, as it does after a UVM_ERROR.
+// Where a task failed: the point at which it wrote its first error. No time that it printed is read.
 #pragma once
 
 #include "tools/signals/timeline.h"
 
 namespace tine {
 
-// The time that a simulator's error gives for itself, as in "UVM_ERROR a.sv(7) @ 1.5 ns:" or "[1500] %Error", in steps
-// of 10^`time_exponent` s. A whole number with no unit is taken for steps, which is what %t prints by default.
-std::optional<std::uint64_t> TimeInError(std::string_view line, std::int32_t time_exponent);
+struct FirstError {
+  When when;                 // The task's end, unless an evaluation ended with the error written, or after it.
+  bool has_gone_on = false;  // Another began.
+  bool is_before_evaluations = false;  // Then `when` is after the first.
+  std::string doubt;                   // Why the error's point cannot be told, if so.
+};
 
-// That of a failed task's first error. Nothing if it has none, or if the task ended at that time or before.
-Result<std::optional<std::uint64_t>> TimeOfEarlyError(SavedRun& saved, const TaskId& task, TaskTimeline& timeline);
+// For a test of a list, that is the earliest line of its text and logs that is a finding, and is not waived unless all
+// are. For another task that has failed, it is the first of a simulator's errors in its own text.
+Result<FirstError> FindFirstError(SavedRun& saved, const TaskId& task, TaskTimeline& timeline);
 
 }  // namespace tine

@@ -72,13 +72,14 @@ Result<LatestValues> HistoryOf(TaskTimeline& timeline, std::span<const TaskStret
   });
   const std::uint64_t first = TRY(timeline.FirstEvaluationOf(from[0]));
   // Checkpoints are ordered by ticks, which several may share.
-  std::uint64_t last = kNever;
+  std::uint64_t last = when.evaluation.value_or(kNever);
   for (const TaskStretch& later : from.subspan(1)) last = std::min(last, TRY(timeline.FirstEvaluationOf(later)) - 1);
-  const ReplayPlan plan = {
-      .orders = {.until_evaluation = last, .until_time = when.time.value_or(kNever), .sample_from_evaluation = first},
-      .watched = sampler.watched(),
-      .samples_any_failure = !when.time,
-      .on_log = std::bind_front(&Sampler::Add, &sampler)};
+  const ReplayPlan plan = {.orders = {.until_evaluation = last,
+                                      .until_time = when.evaluation ? kNever : when.time.value_or(kNever),
+                                      .sample_from_evaluation = first},
+                           .watched = sampler.watched(),
+                           .samples_any_failure = !when.time,
+                           .on_log = std::bind_front(&Sampler::Add, &sampler)};
   if (last < first) return history;
   const Halt end = TRY(timeline.Replay(from[0], plan, stop));
   TRY(end.CheckHasTime());
@@ -140,7 +141,8 @@ Result<LastChange> FindLastChange(TaskTimeline& timeline, const ChosenModel& mod
   if (signal.size_bytes > kMostBytes)
     return Fail(ErrorKind::kBadInput, "{} has more than 1 MiB; name a part of it", signal.name);
   if (!when.time) TRY(timeline.CheckHasEnd());
-  const std::vector<TaskStretch> stretches = TRY(timeline.StretchesUntil(when.time.value_or(kNever)));
+  if (when.evaluation) TRY(CheckTimeHasMoved(when.time.value_or(0), *when.evaluation));
+  const std::vector<TaskStretch> stretches = TRY(timeline.StretchesUpTo(when));
   std::vector<LatestValues> histories(stretches.size());  // The latest first. Each in turn takes in the one before it.
   LatestValues* found = nullptr;
   // Most changes are recent. So until the last stretches have been searched, the others get only cores that are idle.

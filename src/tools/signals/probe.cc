@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint64_t kFullLogWords = 1 << 17;  // It stays in the processor's cache.
 constexpr std::uint64_t kTraceBufferBytes = 4096;
 constexpr std::string_view kTaskSymbol = "_ZN4tine5guest4taskE";  // It holds the heap's count of bytes.
+constexpr std::string_view kFlushSymbol = "_ZN4tine5guest12FlushStreamsEv";
 
 }  // namespace
 
@@ -36,7 +37,7 @@ Result<SignalProbe::Symbols> SignalProbe::Symbols::Of(const Program& program) {
   Symbols symbols = {TRY(find(abi::kSimulationSymbol)),      TRY(find(abi::kTimeSymbol)),
                      TRY(find(abi::kAskTimeSymbol)),         TRY(find("__tine_work_left")),
                      TRY(find(abi::kBeginHookSymbol, true)), TRY(find(abi::kEndHookSymbol, true)),
-                     TRY(find("__wrap_exit", true))};
+                     TRY(find("__wrap_exit", true)),         TRY(find(kFlushSymbol, true))};
   symbols.highest_time = AddressOfSymbol(program.elf(), abi::kHighestTimeSymbol);
   symbols.has_several_times = AddressOfSymbol(program.elf(), abi::kHasSeveralTimesSymbol);
   symbols.is_looking = AddressOfSymbol(program.elf(), abi::kIsLookingSymbol);
@@ -69,6 +70,7 @@ SignalProbe::SignalProbe(const Symbols& symbols, Tracer& tracer) : symbols_(symb
                     .context_time = symbols.context_time,
                     .ask_time = symbols.ask_time,
                     .work_left = symbols.work_left,
+                    .flush_streams = symbols.flush_streams,
                     .is_looking = symbols.is_looking.value_or(0),
                     .allocator = symbols.allocator};
   for (const auto& [hook, entry] :
@@ -165,7 +167,8 @@ std::optional<probe::Why> SignalProbe::TakeStop() const {
   if (tracer_->registers()[REG_RIP] != entries_.after_stop) return std::nullopt;
   const probe::Why why = std::exchange(shared_->why, probe::Why::kNone);
   if (why == probe::Why::kNone) return std::nullopt;
-  const bool begins = why == probe::Why::kBegin || why == probe::Why::kMissed || why == probe::Why::kUnsteady;
+  const bool begins = why == probe::Why::kBegin || why == probe::Why::kMissed || why == probe::Why::kUnsteady ||
+                      why == probe::Why::kFlushedAtBegin;
   tracer_->registers().Set(REG_RIP, (begins ? symbols_.begin_hook : symbols_.end_hook) + abi::kHookBytes);
   return why;
 }

@@ -31,7 +31,7 @@ class SignalProbe {
  public:
   // What it needs of a program.
   struct Symbols {
-    abi::Address simulation, context_time, ask_time, work_left, begin_hook, end_hook, exit;
+    abi::Address simulation, context_time, ask_time, work_left, begin_hook, end_hook, exit, flush_streams;
     std::optional<abi::Address> highest_time = {}, has_several_times = {}, is_looking = {};
     probe::List<std::uint64_t> allocator = {};  // As in probe::Shared.
     // kBadInput if the program is stripped, or was built by an earlier release.

@@ -46,7 +46,7 @@ class ProbedReplay final : public Inspector {
   bool MayCheckpoint() const override {
     // Trace functions are the program's code, and may have left anything behind. And a time that only the bench keeps
     // leaves no sign in a checkpoint that it has gone back.
-    if (probe_->shared().has_traced != 0 || (probe_->shared().time_fell_from > HighestTime())) return false;
+    if (probe_->shared().has_run_tasks_code != 0 || (probe_->shared().time_fell_from > HighestTime())) return false;
     return plan_.takes_checkpoints && !ending_ && !probe_->is_running() &&
            tracer().registers()[REG_RIP] != symbols_.exit + 1;
   }
@@ -104,6 +104,7 @@ class ProbedReplay final : public Inspector {
   }
 
   Next OnCall(const GateCall& call) {
+    if (probe_->shared().calling == symbols_.flush_streams) return std::nullopt;
     if (probe_->shared().calling != 0) return FailToAskForTime();
     const auto which = static_cast<abi::Call>(call.call);
     if (which == abi::Call::kConflictsIn || which == abi::Call::kExplainConflict) return End(Why::kFailure);
@@ -142,6 +143,11 @@ class ProbedReplay final : public Inspector {
     const bool is_evaluating = TRY(Read<abi::Simulation>(symbols_.simulation)).is_evaluating != 0;
     if (!ending_ || is_evaluating || (ending_ == Why::kFailure && plan_.samples_any_failure)) TRY(DeliverLog());
     if (ending_) TRY(Report(*ending_, /*is_last=*/true));
+    if (plan_.on_flushed && (why == probe::Why::kFlushedAtBegin || why == probe::Why::kFlushedAtEnd)) {
+      const Halt halt = TRY(HaltFor(Why::kFlushed));
+      if (TRY(plan_.on_flushed(halt, *subject_))) TRY(Report(Why::kFlushed, /*is_last=*/true));
+      if (halt.evaluations_ended() >= plan_.orders.until_evaluation) TRY(Report(Why::kEnd, /*is_last=*/true));
+    }
     if (why == probe::Why::kBegin) TRY(Report(Why::kBegin, /*is_last=*/true));
     if (why == probe::Why::kMissed) TRY(Report(Why::kMissed, /*is_last=*/true));
     if (why == probe::Why::kEnd) TRY(Report(Why::kEnd, /*is_last=*/true));
@@ -158,18 +164,23 @@ class ProbedReplay final : public Inspector {
     return plan_.on_log(log);
   }
 
+  Result<Halt> HaltFor(Why why) const {
+    const probe::Shared& shared = probe_->shared();
+    return Halt{why,
+                TRY(symbols_.ReadSimulation(reader())),
+                shared.time,
+                shared.ended_evaluation != 0 ? std::optional(shared.ended_time) : std::nullopt,
+                shared.matches,
+                HighestTime()};
+  }
+
   // After the last, its error ends the replay.
   Result<> Report(Why why, bool is_last) {
     const probe::Shared& shared = probe_->shared();
     if (plan_.needs_rising_time && shared.time_fell_from != 0)
       return FailAsTimeGoesBack(shared.time_fell_from, shared.time_fell_to);
     if (plan_.on_log || plan_.orders.until_time != probe::kNever) TRY(CheckHasOneTime());
-    const Halt halt = {why,
-                       TRY(symbols_.ReadSimulation(reader())),
-                       shared.time,
-                       shared.ended_evaluation != 0 ? std::optional(shared.ended_time) : std::nullopt,
-                       shared.matches,
-                       HighestTime()};
+    const Halt halt = TRY(HaltFor(why));
     if (plan_.on_halt) TRY(plan_.on_halt({halt, reader(), probe_->trace_values(), tracer()}));
     if (!is_last) return {};
     last_ = halt;
@@ -188,11 +199,15 @@ class ProbedReplay final : public Inspector {
 }  // namespace
 
 Result<> Halt::CheckHasTime() const {
+  return is_end_of_task() ? CheckTimeHasMoved(last_time(), simulation.evaluations) : Result<>();
+}
+
+Result<> CheckTimeHasMoved(std::uint64_t time, std::uint64_t evaluations) {
   constexpr std::uint64_t kMostEvaluationsAtZero = 10;
-  if (!is_end_of_task() || last_time() > 0 || simulation.evaluations <= kMostEvaluationsAtZero) return {};
+  if (time > 0 || evaluations <= kMostEvaluationsAtZero) return {};
   return Fail(ErrorKind::kBadInput,
               "the task's time stayed 0 through all of its {} evaluations; give --evaluations to count those instead",
-              simulation.evaluations);
+              evaluations);
 }
 
 Result<abi::Address> HaltedTask::RootOf(const RtlModel& model, std::size_t model_index) const {

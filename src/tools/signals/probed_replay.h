@@ -15,6 +15,7 @@ struct Halt {
     kMissed,
     kEnd,
     kNear,
+    kFlushed,  // See probe::Orders::flush_evaluation.
     kStore,    // To a place that `on_halt` has had the Tracer watch.
     kExit,     // It has called exit(0), or returned. No exit handler has run.
     kFailure,  // Or any other status.
@@ -36,6 +37,9 @@ struct Halt {
   std::uint64_t evaluations_ended() const { return simulation.evaluations - (simulation.is_evaluating != 0 ? 1 : 0); }
 };
 
+// kBadInput if the time is still 0 after more than a few evaluations.
+Result<> CheckTimeHasMoved(std::uint64_t time, std::uint64_t evaluations);
+
 // A replay that stands still.
 struct HaltedTask : Halt {
   ReadMemory memory;
@@ -55,6 +59,8 @@ struct ReplayPlan {
   bool samples_any_failure = false;  // An end within an evaluation is always sampled.
   std::function<Result<>(std::span<const std::uint64_t> log)> on_log;
   std::function<Result<>(const HaltedTask& task)> on_halt;  // At each, and the last.
+  // After each flush. Returns whether that is the last halt.
+  std::function<Result<bool>(const Halt& halt, const Inspector::Subject& task)> on_flushed;
   bool takes_checkpoints = true;
   bool needs_rising_time = false;
 };

@@ -136,6 +136,10 @@ Result<std::vector<TaskStretch>> TaskTimeline::StretchesThrough(std::uint64_t ev
   return CutAfterLast(is_early, [](const TaskStretch&) { return true; });
 }
 
+Result<std::vector<TaskStretch>> TaskTimeline::StretchesUpTo(const When& when) {
+  return when.evaluation ? StretchesThrough(*when.evaluation) : StretchesUntil(when.time.value_or(kNever));
+}
+
 Result<Halt> TaskTimeline::ReplayThrough(std::uint64_t evaluation, const ReplayPlan& plan,
                                          const std::stop_token& stop) {
   return Replay(TRY(StretchesThrough(evaluation)).back(), plan, stop);
@@ -183,7 +187,8 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
     }
     return {};
   };
-  const Halt halt = TRY(Replay(TRY(StretchesUntil(time)).back(), plan, stop));
+  if (when.evaluation) plan.orders = {.until_evaluation = *when.evaluation};
+  const Halt halt = TRY(Replay(TRY(StretchesUpTo(when)).back(), plan, stop));
   if (time != 0 && when.time) TRY(halt.CheckHasTime());
   const std::uint64_t evaluation = halt.evaluations_ended();
   if (!moment || (!moment->is_at_end && moment->evaluation != evaluation)) {

@@ -11,6 +11,7 @@ namespace tine {
 struct When {
   // After the last evaluation at or before this. Without one: where the task failed, or else after its last evaluation.
   std::optional<std::uint64_t> time;
+  std::optional<std::uint64_t> evaluation = {};  // Or just after this one, which has that time.
 };
 
 struct TaskMoment {
@@ -58,6 +59,11 @@ class TaskTimeline {
   Result<std::vector<TaskStretch>> StretchesUntil(std::uint64_t time);
   // Up to the one in which that evaluation ends.
   Result<std::vector<TaskStretch>> StretchesThrough(std::uint64_t evaluation);
+  // Up to the one that has `when`.
+  Result<std::vector<TaskStretch>> StretchesUpTo(const When& when);
+  // The stretches up to the last that `is_early`. The first is taken to be. The search goes back from `guess`.
+  Result<std::vector<TaskStretch>> CutAfterLast(const std::function<Result<bool>(const TaskStretch&)>& is_early,
+                                                const std::function<bool(const TaskStretch&)>& guess);
   // The first that ends in it.
   Result<std::uint64_t> FirstEvaluationOf(const TaskStretch& stretch);
   // Of the first that begins in it or later; probe::kNever if there is none.
@@ -81,9 +87,6 @@ class TaskTimeline {
   bool SoonPassesItsLog();
   TaskMoment MomentAt(const Halt& halt) const;
   std::vector<TaskStretch> Stretches() const;
-  // The stretches up to the last that `is_early`. The first is taken to be. The search goes back from `guess`.
-  Result<std::vector<TaskStretch>> CutAfterLast(const std::function<Result<bool>(const TaskStretch&)>& is_early,
-                                                const std::function<bool(const TaskStretch&)>& guess);
   // At its start, or else at its first evaluation's.
   Result<Halt> Sound(const TaskStretch& stretch, bool at_start);
 

@@ -3,8 +3,9 @@
 namespace tine {
 
 Result<TimeSpan> RecordWave(TaskTimeline& timeline, const ChosenModel& model, std::span<const Signal> signals,
-                            std::optional<std::uint64_t> from, std::optional<std::uint64_t> to, WaveFile& file) {
-  if (!to) TRY(timeline.CheckHasEnd());
+                            std::optional<std::uint64_t> from, const When& to, WaveFile& file) {
+  if (!to.time) TRY(timeline.CheckHasEnd());
+  if (to.evaluation) TRY(CheckTimeHasMoved(to.time.value_or(0), *to.evaluation));
   std::optional<TimeSpan> covered;
   Sampler sampler(model, signals, from.value_or(0),
                   [&](const Sampler::Time& time, std::span<const std::uint32_t> changed) -> Result<> {
@@ -13,14 +14,15 @@ Result<TimeSpan> RecordWave(TaskTimeline& timeline, const ChosenModel& model, st
                     for (const std::uint32_t signal : changed) file.Change(signal, sampler.BytesOfSignal(signal));
                     return {};
                   });
-  ReplayPlan plan = {.orders = {.until_time = to.value_or(probe::kNever)},
+  ReplayPlan plan = {.orders = {.until_evaluation = to.evaluation.value_or(probe::kNever),
+                                .until_time = to.time.value_or(probe::kNever)},
                      .watched = sampler.watched(),
                      .on_log = std::bind_front(&Sampler::Add, &sampler)};
   Halt end;
   if (from) {
     end = TRY(timeline.Follow(*from, plan.orders.until_time, plan.watched, plan.on_log));
   } else {
-    const std::uint64_t last = TRY(timeline.Find({to})).evaluation;
+    const std::uint64_t last = to.evaluation ? *to.evaluation : TRY(timeline.Find(to)).evaluation;
     plan.orders.sample_from_evaluation = last - std::min(last, kEvaluationsOfLastStretch);
     end = TRY(timeline.ReplayThrough(plan.orders.sample_from_evaluation, plan));
   }

@@ -17,6 +17,6 @@ struct TimeSpan {
 // Gives `file` the signals' values from `from` to `to` or the task's end, and returns the times that it then covers.
 // Without `from`, that is the last stretch before then.
 Result<TimeSpan> RecordWave(TaskTimeline& timeline, const ChosenModel& model, std::span<const Signal> signals,
-                            std::optional<std::uint64_t> from, std::optional<std::uint64_t> to, WaveFile& file);
+                            std::optional<std::uint64_t> from, const When& to, WaveFile& file);
 
 }  // namespace tine

@@ -25,6 +25,7 @@
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
+#include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
 #include "toolchain/guest/text.h"
@@ -165,6 +166,7 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   NoteWritten(file_.path);
   if (file_.kind == FileKind::kText) {
+    if (file_.stream == abi::Stream::kStderr) FlushStdoutOfTest();
     NoteText(file_.stream);
     WriteText(file_.stream, {bytes.data(), bytes.size()});
   }

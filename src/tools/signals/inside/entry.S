@@ -77,6 +77,19 @@ AbandonCall:
   .endr
   ret
 
+// void(function). It goes below the red zone.
+  .globl CallOnTasksStack
+CallOnTasksStack:
+  push %rbx
+  mov %rsp, %rbx
+  mov tasks_stack(%rip), %rsp
+  sub $128, %rsp
+  and $-16, %rsp
+  call *%rdi
+  mov %rbx, %rsp
+  pop %rbx
+  ret
+
   .bss
   .balign 64
   .skip STACK_BYTES

@@ -11,6 +11,8 @@ extern "C" {
 extern Shared shared;
 // The rest of this file is compiled to use no vector register.
 std::uint64_t CallKeepingVectors(std::uint64_t first, std::uint64_t second, abi::Address function);
+// To be given to that, with the function to call as `first`.
+void CallOnTasksStack(abi::Address function);
 }
 
 namespace {
@@ -42,7 +44,10 @@ Word CallProgram(abi::Address function, Word first = 0, Word second = 0) {
   const Word work_left = At(shared.work_left);
   shared.calling = function;
   At(shared.work_left) = INT64_MAX;
-  const Word result = CallKeepingVectors(first, second, function);
+  // The node takes a call's arguments only from the task's own memory.
+  const Word result = function == shared.flush_streams
+                          ? CallKeepingVectors(function, 0, reinterpret_cast<abi::Address>(CallOnTasksStack))
+                          : CallKeepingVectors(first, second, function);
   At(shared.work_left) = work_left;
   shared.calling = 0;
   return result;
@@ -61,7 +66,7 @@ Word SumOfAllocator() {
 }
 
 void Trace(abi::Address root) {
-  shared.has_traced = 1;
+  shared.has_run_tasks_code = 1;
   const Word allocator = SumOfAllocator();
   if (shared.is_looking != 0) At<bool>(shared.is_looking) = true;
   bool* saved = &At<bool>(shared.saved_event_flags);
@@ -180,6 +185,13 @@ bool StopFor(Why why) {
   return true;
 }
 
+bool FlushIfDue() {
+  if (Simulation().evaluations < shared.orders.flush_evaluation) return false;
+  shared.has_run_tasks_code = 1;
+  CallProgram(shared.flush_streams);
+  return true;
+}
+
 }  // namespace
 
 // Each returns whether to stop.
@@ -206,6 +218,7 @@ bool OnBegin() {
     matches.latest.number = 0;
     if (shared.orders.stops_at_match && matches.settled.number != 0) return StopFor(Why::kBegin);
   }
+  if (FlushIfDue()) return StopFor(Why::kFlushedAtBegin);
   if (now > shared.orders.near_time && last_was_skipped) return StopFor(Why::kMissed);
   return (now > shared.orders.until_time || shared.orders.stops_at_first_begin) && StopFor(Why::kBegin);
 }
@@ -215,6 +228,10 @@ bool OnEnd() {
   if (!has_begun) shared.time = Now();
   const Word evaluation = shared.ended_evaluation = Simulation().evaluations;
   const Word time = shared.ended_time = shared.time;
+  if (FlushIfDue()) {
+    orders.flush_evaluation = evaluation + orders.flush_stride;
+    return StopFor(Why::kFlushedAtEnd);
+  }
   const bool is_near =
       time >= orders.near_time ||
       orders.near_time - time < (longest_step > longest_step_before ? longest_step : longest_step_before);

@@ -73,6 +73,10 @@ struct Orders {
   std::uint64_t near_time = kNever;         // It samples each that is near this, or later.
   std::uint64_t near_stops = 0;             // And stops at so many of those.
   std::uint64_t sample_from_evaluation = kNever;
+  // As that one begins and as it ends, and so for every `flush_stride`th after it: it has the task flush its streams,
+  // and stops. That changes the task.
+  std::uint64_t flush_evaluation = kNever;
+  std::uint64_t flush_stride = 1;
   bool stops_at_first_begin = false;
   bool stops_at_match = false;      // Once one is settled.
   bool counts_evaluations = false;  // Their number is the time.
@@ -88,6 +92,8 @@ enum class Why : std::uint64_t {
   kDemand,
   kUnsteady,  // Asking for the time has changed it.
   kAltered,   // Working out the traced signals has changed the task.
+  kFlushedAtBegin,
+  kFlushedAtEnd,
 };
 
 struct Shared {
@@ -98,6 +104,7 @@ struct Shared {
   abi::Address context_time = 0;
   abi::Address ask_time = 0;
   abi::Address work_left = 0;
+  abi::Address flush_streams = 0;
   abi::Address is_looking = 0;    // If it has that.
   List<std::uint64_t> allocator;  // Otherwise: words that change if it keeps more memory.
 
@@ -131,7 +138,7 @@ struct Shared {
   std::uint64_t ended_time = 0;
   std::uint64_t time_fell_from = 0;  // Unless it has only risen.
   std::uint64_t time_fell_to = 0;
-  std::uint64_t has_traced = 0;
+  std::uint64_t has_run_tasks_code = 0;  // To trace or to flush.
   std::uint64_t log_words = 0;
   Matches matches;
   abi::Address calling = 0;  // A function of the program's.
