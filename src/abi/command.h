@@ -77,6 +77,7 @@ inline constexpr std::uint64_t kTraceCalls = 1;     // Each system call is sent 
 inline constexpr std::uint64_t kTranslateOnly = 2;  // No code is run where it lies.
 inline constexpr std::uint64_t kHashMemory = 4;     // The digest has each process's memory, as it ends.
 inline constexpr std::uint64_t kCheckSweep = 8;     // Where `cpuid` can fault, one that runs where it lies is a crash.
+inline constexpr std::uint64_t kTraceOpens = 16;    // The path of each file that it opens or runs is sent as a kTrace.
 
 // The option for a step of a test. Its outputs are all the files that it wrote, named from the root, with a copy for
 // each new link to a file. A kPassedName tells of each other change.

@@ -10,7 +10,7 @@ import pytest
 
 from harness.browser import Browser, start_dashboard
 from harness.images import shell_image
-from harness.listed import write_list
+from harness.listed import verdicts, write_list
 from harness.processes import wait_until
 from harness.saved_builds import ALSO_BAD, ALSO_GOOD, BAD, BROKEN, GOOD, build_of, runs_of, why
 from harness.users import add_user, get_page
@@ -72,9 +72,57 @@ def test_another_error_on_the_old_program_is_quoted_and_names_no_build(tine, tmp
 
 
 def test_a_failure_that_depends_on_the_clock_gets_no_cause(tine, tmp_path):
-    runs = [night(tine, tmp_path, build, arguments=["+flaky"]) for build in (GOOD, ALSO_GOOD)]
-    answer = why(tine, runs[1], "random-13", code=1)
-    assert cause(answer) == ("unknown", None, None) and "the clock" in answer["summary"], answer
+    """Each build fails half of the time. To name a cause, 14 trials would have to fall out just so."""
+    for build, wanted in (GOOD, "passed"), (ALSO_GOOD, "failed"):
+        while verdicts(tine, run := night(tine, tmp_path, build, arguments=["+flaky"]))["random-13"] != wanted:
+            tine.check("rm", run)
+    answer = why(tine, run, "random-13", code=1)
+    assert cause(answer) == ("unknown", None, None), answer
+
+
+def test_an_error_with_a_time_stamp_has_a_cause_once_its_trials_have_been_repeated(tine, tmp_path):
+    runs = [night(tine, tmp_path, build, arguments=["+stamped"]) for build in (GOOD, ALSO_GOOD)]
+    answer = why(tine, runs[1], "random-13")
+    assert cause(answer) == ("program", *runs) and len(answer["trials"]) >= 14, answer
+
+
+def test_the_latest_arrival_of_a_bug_that_came_twice_is_named(tine, tmp_path):
+    """No night's own seed met it."""
+    runs = [night(tine, tmp_path, build, seed=2) for build in (GOOD, *[BAD] * 3, ALSO_GOOD, *[BAD] * 6)]
+    answer = why(tine, night(tine, tmp_path, BAD), "random-13")
+    assert cause(answer) == ("old_bug", runs[4], runs[5]), answer
+
+
+@pytest.mark.parametrize("has_moved", [True, False])
+def test_a_commands_source_tells_a_check_that_has_moved_from_another(tine, tmp_path, has_moved):
+    """The script is its own source. Its checks have the same words."""
+    checks = [f'[ "$(cat {name})" = 0 ] || echo "%Error: check.sh:LINE: mismatch"' for name in "ab"]
+    runs = []
+    for a, b, comments in [(0, 0, 0), (1, 0, 0), (1, 0, 3) if has_moved else (0, 1, 0)]:
+        lines = ["#"] * comments + checks
+        (tmp_path / "check.sh").write_text("\n".join(lines).replace("LINE", "$n") + "\n")
+        (tmp_path / "run.sh").write_text('n=0; while read -r line; do n=$((n + 1)); eval "$line"; done <check.sh\n')
+        (tmp_path / "a").write_text(f"{a}\n")
+        (tmp_path / "b").write_text(f"{b}\n")
+        tests = write_list(tmp_path, {"t": {}}, image=str(shell_image()), command=["sh", "run.sh"])
+        runs.append(tine.run("--tests", tests, "--name", "job").result["run"])
+    assert why(tine, runs[2], "t")["suspects"] == (runs[1:2] if has_moved else runs[1:])
+
+
+@pytest.mark.parametrize("own_folders", [False, True])
+def test_the_files_that_a_command_opened_come_first_wherever_its_checkout_is(tine, tmp_path, own_folders):
+    for number in (1, 2):
+        top = tmp_path / (f"night{number}" if own_folders else "night")
+        files = {f"tb/a_notes/{i}": str(number) for i in range(120)} | {f"rtl/part{i}.v": "a + b" for i in range(20)}
+        files |= {"rtl/part17.v": "a - b" if number == 2 else "a + b",
+                  "tb/run.sh": 'for f in ../rtl/*.v; do [ "$(cat $f)" = "a + b" ] || echo "%Error: wrong sum"; done'}
+        for name, text in files.items():
+            (top / name).parent.mkdir(parents=True, exist_ok=True)
+            (top / name).write_text(text + "\n")
+        tests = write_list(top / "tb", {"t": {}}, image=[str(shell_image()), "../rtl"], command=["sh", "run.sh"])
+        run = tine.run("--tests", tests, "--name", "job").result["run"]
+    first, *rest = why(tine, run, "t")["changes"]
+    assert first.endswith("/rtl/part17.v") and all(each.startswith("the unopened file a_notes/") for each in rest), (first, rest)
 
 
 def test_a_forked_test_and_a_whole_job_have_causes_too(tine, compile_program):
@@ -117,7 +165,7 @@ def test_generated_histories_of_a_command(tine, tmp_path, seed):
     assert answer["first_bad"] == (runs[bad] if first == good + 1 else None)
     files = ["stimulus"] if is_in_stimulus else ["dut.sh"] + ["notes"] * (good // 3 != first // 3)
     changes = [each for each in answer["changes"] if "tests.toml" not in each and "folder" not in each]
-    assert changes == [f"the file {name}" for name in files]
+    assert changes == [f"the {'unopened ' * (name == 'notes')}file {name}" for name in files]
 
 
 def test_an_interrupted_why_leaves_no_trial(tine, tmp_path, compile_program):

@@ -60,26 +60,24 @@ def test_the_end_is_at_a_fatal_whose_printed_time_is_rounded(tine):
     test = SavedTest(tine, verilate_text({"tb.sv": FAST_CLOCK}))
     assert "the count is 1001" in test.check("logs")
     count = test.peek(None, "tb.count")
-    promise(count == 1001, count)
+    assert count == 1001
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3123: a sample from within an evaluation is compared with one from after it")
 def test_why_blames_no_register_if_only_a_checks_limit_changed(tine, tmp_path):
     tests = write_list(tmp_path, {"count": []})
     for limit, code in ((200, 0), (20, 1)):
         night = tine.run("--name", "counter", "--tests", tests, verilate_text({"tb.sv": CHECKED_AT_THE_EDGE}, f"-DLIMIT={limit}"))
         assert night.code == code, night
     answer = json.loads(tine.check("why", night.result["run"], "--task", "count", "--json"))
-    promise(not answer.get("signals"), answer.get("signals"))
+    assert answer["cause"] == "program" and not answer["signals"], answer
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3124: a reverse watchpoint passes over the join at which gdb was opened")
 def test_a_reverse_watchpoint_from_a_step_stops_at_that_join(tine, compile_program):
     run = tine.run(compile_program(STORES_BESIDE_JOINS, "-O0", "-g")).result["run"]
     said = gdb(tine, run, 2, "print x", "watch x", "reverse-continue", "print x")
     after, before = re.findall(r"^\$\d+ = (\d+)$", said, re.MULTILINE)
     assert after == "4", said
-    promise(before == "3", said)
+    assert before == "3", said
 
 
 @pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3305: gdb leaves an inlined join by single steps, which takes hours")
@@ -92,7 +90,6 @@ def test_gdb_opens_a_step_of_an_optimised_program(tine, compile_program):
     assert "= 20000" in debugging.wait().stdout
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3630: `why` takes two errors that differ only in their line for one")
 def test_why_does_not_take_another_assertion_for_the_same_error(tine, compile_program, tmp_path):
     """The second night fails at one assertion, and the third at another, which only its own program breaks."""
     tests = write_list(tmp_path, {"t": []})
@@ -100,4 +97,14 @@ def test_why_does_not_take_another_assertion_for_the_same_error(tine, compile_pr
                 ("fine", "%Error: tb.sv:10: Assertion failed", "%Error: tb.sv:99: Assertion failed")]
     runs = [tine.run("--name", "job", "--tests", tests, compile_program(program)).result["run"] for program in programs]
     answer = json.loads(tine("why", runs[2], "--task", "t", "--json").stdout)
-    promise(runs[1] not in json.dumps(answer.get("first_bad")), answer)
+    assert (answer["first_bad"], answer["suspects"]) == (None, runs[1:]), answer
+
+
+@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="W3630: errors that differ only in their numbers count as one")
+def test_why_does_not_take_another_case_of_one_check_for_the_same_error(tine, compile_program, tmp_path):
+    tests = write_list(tmp_path, {"t": []})
+    programs = [f'#include <cstdio>\nint main() {{ std::puts("{said}"); }}' for said in
+                ("fine", "%Error: tb.sv:10: case 3 is wrong", "%Error: tb.sv:10: case 7 is wrong")]
+    runs = [tine.run("--name", "job", "--tests", tests, compile_program(program)).result["run"] for program in programs]
+    answer = json.loads(tine("why", runs[2], "--task", "t", "--json").stdout)
+    promise(answer["first_bad"] != runs[1], answer)

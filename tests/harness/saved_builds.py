@@ -25,7 +25,8 @@ int main(int argc, char** argv) {
   std::cout << "entropy " << std::random_device()() << std::endl;
   const auto now = std::chrono::system_clock::now().time_since_epoch().count();
   if (all.contains("+clock")) std::ofstream("clock") << now;
-  if (all.contains("+flaky") && BUILD > 0) return Fail("late by " + std::to_string(now));
+  if (all.contains("+stamped") && BUILD > 0) return Fail("late by " + std::to_string(now));
+  if (all.contains("+flaky") && std::mt19937(now)() % 2) return Fail("late by " + std::to_string(now));
   if (BUILD == 2) return Fail("tb.sv:7: the reset never ends");
   if (rom == "bad") return Fail("tb.sv:9: illegal instruction");
   if (BUILD >= 3 && all.contains("+seed=13]")) return Fail("fifo.sv:" + std::to_string(10 * BUILD) + ": overflow");

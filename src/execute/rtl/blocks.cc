@@ -54,6 +54,11 @@ class Placer {
       whole_.held.push_back(std::move(variable));
     }
     for (const RtlVariable& variable : model->assembled) AddUnwatchable(NameUnder(block.path, *model, variable.name));
+    if (!model->outputs) whole_.outputs.reset();
+    for (const auto& [name, kept_as] : whole_.outputs ? model->outputs.value() : std::vector<RtlOutput>()) {
+      whole_.outputs->push_back(
+          {NameUnder(block.path, *model, name), kept_as.empty() ? "" : NameUnder(block.path, *model, kept_as)});
+    }
     for (const RtlBlock& inner : model->blocks) {
       Place({NameUnder(block.path, *model, inner.path), inner.module, abi::InBlock(number, inner.handle_offset)},
             depth + 1);

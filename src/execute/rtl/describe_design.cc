@@ -6,6 +6,7 @@
 #include "execute/dwarf/entries.h"
 #include "execute/dwarf/type.h"
 #include "execute/rtl/model_origin.h"
+#include "execute/rtl/ports.h"
 #include "execute/rtl/scattered.h"
 
 namespace tine {
@@ -106,6 +107,7 @@ class ModelDescriber {
       if (AddScattered(name, members)) assembled_parts.merge(members.parts);
     }
     std::erase_if(model_.held, [&](const RtlVariable& each) { return assembled_parts.contains(each.name); });
+    if (rtl_ != nullptr) model_.outputs = OutputsByOtherNames(model_, rtl_->Outputs());
     return {};
   }
 
@@ -422,6 +424,7 @@ RtlDesign DescribeDesign(const ElfFile& program) {
     if (const Result<> done = ModelDescriber(program, dwarf, model).Run(design); !done)
       model.lacking = done.error().message;
   }
+  PutInLinesOfBlocks(design);
   return design;
 }
 

@@ -90,6 +90,13 @@ struct RtlBlock {
   TINE_FIELDS(path, module, handle_offset)
 };
 
+// An output port that the model does not have by its own name.
+struct RtlOutput {
+  std::string name;
+  std::string kept_as;  // A variable that is connected to all of it. Empty if there is none, as for most wires.
+  TINE_FIELDS(name, kept_as)
+};
+
 // A block, at any depth, whose variables have been put among a model's own. See blocks.h.
 struct PlacedBlock {
   std::string model;  // Its class.
@@ -111,11 +118,13 @@ struct RtlModel {
   std::optional<std::string> unconfirmed;  // Why Verilator gave no bounds; empty if it did. Before rules 14, nothing.
   bool has_unread_trace = false;           // It was built for tracing, but `trace` is empty.
   std::vector<RtlBlock> blocks;
+  // Nothing before 0.8.0, or without Verilator's tree; an input port then has no lines either.
+  std::optional<std::vector<RtlOutput>> outputs;
   // These two are never stored.
   std::vector<PlacedBlock> placed;  // Each comes after the one that has its handle.
   bool is_block = false;
   TINE_FIELDS(name, top, lacking, root_pointer_offset, time_exponent, held, trace, assignments, declared)
-  TINE_ADDED_FIELDS(assembled, unconfirmed, has_unread_trace, blocks)
+  TINE_ADDED_FIELDS(assembled, unconfirmed, has_unread_trace, blocks, outputs)
   bool Valid() const;
 };
 

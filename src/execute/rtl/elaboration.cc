@@ -124,6 +124,33 @@ std::string Elaboration::ModuleOf(std::string_view path) const {
   return places.size() == 1 && places[0].variable == nullptr ? places[0].scope->node->name : "";
 }
 
+std::map<std::string, std::string> Elaboration::Outputs() const {
+  std::map<std::string, std::string> outputs;
+  for (const Hierarchy::Scope& scope : hierarchy_.scopes()) {
+    if (scope.cell == nullptr) continue;
+    for (const TreeNode& pin : scope.cell->children) {
+      const TreeNode* const port = hierarchy_.NodeWithId(pin.target);
+      if (port == nullptr || std::ranges::none_of(pin.references, &TreeReference::is_written)) continue;
+      const std::optional<Shape> inner = ShapeOfType(TypeOf(*port));
+      if (!inner) continue;
+      std::string& outside = outputs[scope.path + "." + port->name];
+      const std::vector<Hierarchy::Variable> found = hierarchy_.Resolve(*scope.parent, pin.references[0]);
+      if (pin.references.size() != 1 || found.size() != 1 || found[0].scope == nullptr) continue;
+      const TreeReference& given = pin.references[0];
+      std::string name = found[0].scope->path + "." + found[0].node->name;
+      std::optional<Shape> outer = ShapeOfType(TypeOf(*found[0].node));
+      if (outer && given.position && outer->unpacked.size() == 1) {
+        name += fmt::format("[{}]", std::min(outer->unpacked[0].left, outer->unpacked[0].right) + *given.position);
+        outer->unpacked.clear();
+      }
+      if (outer && given.member.empty() && outer->bits == inner->bits && outer->unpacked == inner->unpacked) {
+        outside = std::move(name);
+      }
+    }
+  }
+  return outputs;
+}
+
 std::vector<std::string> Elaboration::DeclaredNames() const {
   std::set<std::string> names;
   for (const Hierarchy::Scope& scope : hierarchy_.scopes()) {

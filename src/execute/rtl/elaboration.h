@@ -34,6 +34,8 @@ class Elaboration {
   bool IsInterface(std::string_view path) const;
   // Of that instance. Empty if the tree does not have it.
   std::string ModuleOf(std::string_view path) const;
+  // Each output port that is connected, with the variable outside if that is just the same bits, or else "".
+  std::map<std::string, std::string> Outputs() const;
   // Of all variables, in order.
   std::vector<std::string> DeclaredNames() const;
   // Whether this Verilator replaces arrays and structs by their elements and members, named as in the RTL.

@@ -65,7 +65,8 @@ Hierarchy::Hierarchy(const TreeNode& root) {
   Scope& all = scopes_.emplace_back(&root);
   for (const TreeNode& child : root.children) {
     const bool is_top = child.kind == "module" && !child.name.starts_with('@') && !used.contains(child.id);
-    if (is_top || child.kind == "package") all.inner[child.name] = {&scopes_.emplace_back(&child, &all)};
+    if (is_top || child.kind == "package")
+      all.inner[child.name] = {&scopes_.emplace_back(&child, &all, nullptr, child.name)};
     if (is_top) tops_.push_back(&scopes_.back());
   }
   for (std::size_t i = 1; i < scopes_.size(); ++i) Expand(scopes_[i]);
@@ -103,7 +104,8 @@ void Hierarchy::Expand(Scope& scope) {
     if (node == nullptr || node->kind == "var" || node->kind == "clockingitem" || node->kind.ends_with("dtype"))
       continue;
     for (const std::string& name : NamesOfElements(child.name, child.ranges)) {
-      scope.inner[child.name].push_back(&scopes_.emplace_back(node, &scope, is_cell ? &child : nullptr));
+      scope.inner[child.name].push_back(
+          &scopes_.emplace_back(node, &scope, is_cell ? &child : nullptr, scope.path + "." + name));
       if (name != child.name) scope.inner[name] = {&scopes_.back()};
     }
   }

@@ -14,6 +14,7 @@ class Hierarchy {
     const TreeNode* node = nullptr;  // A module, a block or the like.
     const Scope* parent = nullptr;
     const TreeNode* cell = nullptr;  // If it is an instance of a module.
+    std::string path;                // "tb.lane[1].unit".
     // An array's name has all its elements, from the left. A port's has the interfaces that are connected to it.
     std::map<std::string, std::vector<const Scope*>, std::less<>> inner;
   };

@@ -16,6 +16,10 @@ bool Overlap(std::string_view one, std::string_view other) {
   return other.starts_with(one) && (one.size() == other.size() || other[one.size()] == '.');
 }
 
+bool IsWrapperOfBlock(const Scope* scope) {
+  return scope != nullptr && std::ranges::binary_search(scope->node->children, "handle__V", {}, &TreeNode::name);
+}
+
 }  // namespace
 
 Writers::Writers(const DesignTree& tree, const Hierarchy& hierarchy) : tree_(tree), hierarchy_(hierarchy) {
@@ -26,8 +30,21 @@ Writers::Writers(const DesignTree& tree, const Hierarchy& hierarchy) : tree_(tre
       if (item.kind == "clockingitem" && !item.children.empty()) Add(scope, item, {nullptr, &item.children.front()});
     }
     if (scope.cell == nullptr) continue;
-    for (const TreeNode& pin : scope.cell->children)
+    for (const TreeNode& pin : scope.cell->children) {
       Add(*scope.parent, pin, {&scope, hierarchy.NodeWithId(pin.target)});
+      AddInput(scope, pin);
+    }
+  }
+}
+
+// If it is connected to an expression of several variables, that is its only assignment.
+void Writers::AddInput(const Scope& instance, const TreeNode& pin) {
+  const TreeNode* const port = hierarchy_.NodeWithId(pin.target);
+  if (pin.kind != "pin" || port == nullptr || std::ranges::any_of(pin.references, &TreeReference::is_written)) return;
+  const TreeReference& given = pin.references.front();
+  const bool is_plain = pin.references.size() == 1;
+  for (const Variable& outside : is_plain ? hierarchy_.Resolve(*instance.parent, given) : std::vector<Variable>(1)) {
+    writes_[{&instance, port}].emplace(&given, outside, /*is_outward=*/true);
   }
 }
 
@@ -55,6 +72,10 @@ void Writers::Collect(Variable variable, std::string_view member, std::set<Varia
     }
   }
   for (const auto& [line, write] : by_line) {
+    if (!write.is_outward && IsWrapperOfBlock(variable.scope)) {
+      lines.push_back(fmt::format("{}{}.{}", kMarkOfBlocksPort, variable.scope->node->name, variable.node->name));
+      continue;
+    }
     lines.push_back(fmt::format("{}:{}", line.first, line.second));
     const std::string& connected = write.reference->member;
     const std::string beyond = write.is_outward ? connected + std::string(member)

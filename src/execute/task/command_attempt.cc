@@ -105,6 +105,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
     if (step_ == nullptr && HasSeedOnlyInPlusargs(test_)) spec.options |= abi::command::kHasSeedInPlusargs;
     if (!test_.HasOwnEvidence() && !test_.Excuses("vvp ended at $stop")) spec.options |= abi::command::kSeesStops;
   }
+  if (context_.on_opened) spec.options |= abi::command::kTraceOpens;
   spec.debugger = debugger();
   TRY(AddImages(spec));
   return spec;

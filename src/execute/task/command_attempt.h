@@ -53,6 +53,9 @@ class CommandAttempt final : private CommandHost {
   Result<> StartOutput(const std::string& name, std::uint64_t size) override;
   Result<> AddToOutput(ByteView bytes) override;
   Result<> Observe(const CommandUsage& usage) override;
+  void Trace(std::string_view line) override {
+    if (context_.on_opened) context_.on_opened(line);
+  }
   LongFiles* long_files() override { return &long_files_; }
   bool WantsPause() override;
   bool WantsEnd() const override { return is_parting_; }

@@ -36,7 +36,8 @@ struct RunContext {
   std::shared_ptr<InlineResults> inline_results = MakeInlineResults();
   // In a replay: an output of that test's that the run still has, by its name in the record.
   std::function<std::optional<FileRef>(const TaskId&, const std::string&)> saved_output = nullptr;
-  CommandDebugger* command_debugger = nullptr;  // In place of an inspector, for a command or a step.
+  CommandDebugger* command_debugger = nullptr;                     // In place of an inspector, for a command or a step.
+  std::function<void(std::string_view path)> on_opened = nullptr;  // See abi::command::kTraceOpens.
 };
 
 // Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its

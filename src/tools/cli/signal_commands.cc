@@ -69,7 +69,11 @@ std::vector<std::string> Unwatched(const std::array<const OpenTask*, 2>& tasks,
   for (const std::size_t side : {0, 1}) {
     const RtlModel& model = *tests[side].model.model;
     if (model.has_unread_trace) names.insert("the traced signals of " + model.name);
-    for (const Signal& each : ListSignals(model, scope, 1).unwatchable)
+    const SignalList list = ListSignals(model, scope, kMostComparedWords);
+    names.insert(list.lost_outputs.begin(), list.lost_outputs.end());
+    if (!model.outputs && model.trace.signals.empty() && scope.contains('.') && !FindSignal(model, scope))
+      names.insert(fmt::format("any outputs of {} that go by other names", scope));
+    for (const Signal& each : list.unwatchable)
       (each.variable->kind == RtlVariable::Kind::kString && each.variable->words.empty() ? strings : names)
           .insert(each.name);
     for (const ChosenModel& other : tasks[side]->signals->Models()) {
@@ -92,6 +96,10 @@ Omissions OmissionsOf(const Parting& parting, std::uint64_t from) {
         fmt::format("not compared, since the models do not have them alike or they cannot be watched: {}; a --scope "
                     "can leave them out",
                     SomeOf(parting.uncompared)));
+  }
+  if (!parting.unsettled.empty()) {
+    omissions.push_back("these differ within the evaluation in which a test ends, but may not have settled: " +
+                        SomeOf(parting.unsettled));
   }
   if (!parting.left_out.empty()) omissions.push_back(DescribeLeftOut(parting.left_out, kMostComparedWords));
   if (!parting.unlike_from_start.empty()) {

@@ -243,7 +243,8 @@ Result<> InstantSearch::Notice(Debuggee& debuggee, const Pause& pause) {
 
 // A simulator stores most of its signals in every cycle, and gdb would pass over those that stay the same one by one.
 Result<std::optional<abi::Address>> InstantSearch::FindWatchHit(Debuggee& debuggee, const Pause& pause) {
-  if (pause.why != Why::kWatch && pause.why != Why::kMerge) return std::nullopt;
+  constexpr std::array kAfterStores = {Why::kWatch, Why::kMerge, Why::kJoined, Why::kJoinedPart};
+  if (std::ranges::count(kAfterStores, pause.why) == 0) return std::nullopt;
   const std::vector<Bytes> before = std::exchange(pass_.watched_contents, TRY(debuggee.ReadWatched(stops_)));
   for (std::size_t i = 0; i < before.size(); ++i) {
     const auto& [range, reads_too] = stops_.watches[i];

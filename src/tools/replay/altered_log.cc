@@ -7,6 +7,8 @@
 namespace tine {
 namespace {
 
+constexpr std::string_view kLogEnds = ", and its log ends here, where the task asks for ";
+
 std::unexpected<Error> ReadsClockElsewhere() {
   return Fail(ErrorKind::kAbort, "since gdb changed it, the task reads the clock where it did not in the run");
 }
@@ -71,10 +73,11 @@ std::unique_ptr<TaskLog> AlteredLog(const TaskId& task, const SavedRun& saved, c
   }
   const auto at_end = [is_altered, why](std::string_view asked_for) {
     if (why == nullptr || is_altered()) return;
-    throw TaskFault{.reason = fmt::format("{}, and its log ends here, where the task asks for {}", why, asked_for),
-                    .signal = SIGKILL};
+    throw TaskFault{.reason = fmt::format("{}{}{}", why, kLogEnds, asked_for), .signal = SIGKILL};
   };
   return std::make_unique<Altered>(ReplayingLog(task, given, at_end), spare_time, std::move(is_altered));
 }
+
+bool IsEndOfLog(std::string_view reason) { return reason.contains(kLogEnds); }
 
 }  // namespace tine

@@ -16,5 +16,7 @@ namespace tine {
 // A task that is unchanged fails where an aborted run's log ends, so that it can be looked at there.
 std::unique_ptr<TaskLog> AlteredLog(const TaskId& task, const SavedRun& saved, const GivenLog& given,
                                     std::function<bool()> is_altered);
+// Whether a task was stopped with that reason for that.
+bool IsEndOfLog(std::string_view reason);
 
 }  // namespace tine

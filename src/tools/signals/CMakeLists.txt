@@ -22,7 +22,7 @@ target_link_libraries(fst PUBLIC ZLIB::ZLIB)
 tine_library(signals
   SOURCES last_change.cc parallel_search.cc parting.cc probe.cc probe_binary.S probed_replay.cc sampler.cc signal_names.cc
           signal_value.cc task_signals.cc timeline.cc wave.cc wave_file.cc wave_reader.cc
-          condition.cc condition_search.cc first_error.cc write_search.cc
+          condition.cc condition_search.cc first_error.cc write_search.cc last_time.cc
   LINKS fst tine_replay tine_rtl)
 add_dependencies(tine_signals tine_probe)
 set(PROBE_BINARY ${CMAKE_CURRENT_BINARY_DIR}/tine_probe)

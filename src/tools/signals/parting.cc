@@ -7,6 +7,7 @@
 
 #include "base/affinity.h"
 #include "base/threads.h"
+#include "tools/signals/last_time.h"
 #include "tools/signals/parallel_search.h"
 #include "tools/signals/signal_names.h"
 
@@ -52,6 +53,7 @@ class RecordStream {
       if (ready_.empty() && end_) {
         const Halt end = TRY(Result<Halt>(*end_));
         TRY(end.CheckHasTime());
+        if (end.why == Halt::Why::kEndOfLog) return FailAsLogEnds(end);
         if (end.is_end_of_task()) last_time_ = end.last_time();
         return Words();
       }
@@ -78,7 +80,7 @@ class RecordStream {
   std::jthread thread_;
 };
 
-// Only `time`, `differences` and `ends_first`.
+// Only `time`, `differences`, `ends_first` and `ends_then`.
 Result<Parting> Compare(const std::array<ComparedTest, 2>& tests, const Signals& signals, const Window& window,
                         const std::stop_token& stop) {
   std::vector<std::uint32_t> touched;
@@ -119,7 +121,7 @@ Result<Parting> Compare(const std::array<ComparedTest, 2>& tests, const Signals&
              std::ranges::equal(samplers[0].BytesOfSignal(signal), samplers[1].BytesOfSignal(signal));
     });
     if (touched.empty()) continue;
-    Parting parting = {time};
+    Parting parting = {.time = time, .ends_then = {streams[0].last_time() == time, streams[1].last_time() == time}};
     for (const std::uint32_t signal : std::set(touched.begin(), touched.end())) {
       const auto text = [&](std::size_t side) {
         return has_values[side] ? FormatSignal(signals[side][signal], samplers[side].BytesOfSignal(signal))
@@ -358,6 +360,7 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
       parting = TRY(CompareToTheEnd(tests, pairing.signals, from, on_alike));
       parting.unlike_from_start.assign(unlike.begin(), unlike.end());
     }
+    if (parting.ends_then[0] || parting.ends_then[1]) TRY(CompareLastTime(tests, pairing.signals, parting));
     parting.compared = pairing.signals[0].size();
     parting.left_out.assign(left_out.begin(), left_out.end());
     parting.uncompared.assign(pairing.unpaired.begin(), pairing.unpaired.end());

@@ -25,6 +25,8 @@ struct Parting {
   std::optional<std::uint64_t> time;
   std::vector<Difference> differences;
   std::size_t ends_first = 0;
+  std::array<bool, 2> ends_then = {};          // Whether each test ends at `time`.
+  std::vector<std::string> unsettled;          // What differs only within the evaluation in which one ends.
   std::size_t compared = 0;                    // Signals that both models have, with one width.
   std::vector<std::string> left_out;           // Large memories, which may have differed before `time`.
   std::vector<std::string> uncompared;         // What only one model has, or has with another width.

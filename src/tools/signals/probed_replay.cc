@@ -4,6 +4,7 @@
 
 #include "execute/dwarf/sequence.h"
 #include "execute/task/inspector.h"
+#include "tools/replay/altered_log.h"
 #include "tools/signals/sampler.h"
 
 namespace tine {
@@ -128,7 +129,7 @@ class ProbedReplay final : public Inspector {
     if (probe_->AbandonAskingForTime()) return TRY(subject_->sandbox.Continue());
     if (ending_ || probe_->shared().calling != 0)
       return Fail(ErrorKind::kAbort, "the model's signals could not be read: {}", crash.reason);
-    return End(Why::kFailure);
+    return End(crash.signal == SIGKILL && IsEndOfLog(crash.reason) ? Why::kEndOfLog : Why::kFailure);
   }
 
   Next End(Why why) {
@@ -141,7 +142,7 @@ class ProbedReplay final : public Inspector {
     if (why == probe::Why::kUnsteady) return FailToAskForTime();
     if (why == probe::Why::kAltered) return FailToTrace();
     const bool is_evaluating = TRY(Read<abi::Simulation>(symbols_.simulation)).is_evaluating != 0;
-    if (!ending_ || is_evaluating || (ending_ == Why::kFailure && plan_.samples_any_failure)) TRY(DeliverLog());
+    if (!ending_ || is_evaluating || (ending_ != Why::kExit && plan_.samples_any_failure)) TRY(DeliverLog());
     if (ending_) TRY(Report(*ending_, /*is_last=*/true));
     if (plan_.on_flushed && (why == probe::Why::kFlushedAtBegin || why == probe::Why::kFlushedAtEnd)) {
       const Halt halt = TRY(HaltFor(Why::kFlushed));
@@ -181,6 +182,7 @@ class ProbedReplay final : public Inspector {
       return FailAsTimeGoesBack(shared.time_fell_from, shared.time_fell_to);
     if (plan_.on_log || plan_.orders.until_time != probe::kNever) TRY(CheckHasOneTime());
     const Halt halt = TRY(HaltFor(why));
+    if (why == Why::kEndOfLog && plan_.orders.until_time != probe::kNever) return FailAsLogEnds(halt);
     if (plan_.on_halt) TRY(plan_.on_halt({halt, reader(), probe_->trace_values(), tracer()}));
     if (!is_last) return {};
     last_ = halt;
@@ -200,6 +202,13 @@ class ProbedReplay final : public Inspector {
 
 Result<> Halt::CheckHasTime() const {
   return is_end_of_task() ? CheckTimeHasMoved(last_time(), simulation.evaluations) : Result<>();
+}
+
+std::unexpected<Error> FailAsLogEnds(const Halt& halt) {
+  return Fail(ErrorKind::kBadInput,
+              "the task had not ended, and the outside input that it had logged lasts only into time {}; what came "
+              "later is not known, so give an earlier time, or ask again if it is still running",
+              halt.last_time());
 }
 
 Result<> CheckTimeHasMoved(std::uint64_t time, std::uint64_t evaluations) {

@@ -15,10 +15,11 @@ struct Halt {
     kMissed,
     kEnd,
     kNear,
-    kFlushed,  // See probe::Orders::flush_evaluation.
-    kStore,    // To a place that `on_halt` has had the Tracer watch.
-    kExit,     // It has called exit(0), or returned. No exit handler has run.
-    kFailure,  // Or any other status.
+    kFlushed,   // See probe::Orders::flush_evaluation.
+    kStore,     // To a place that `on_halt` has had the Tracer watch.
+    kEndOfLog,  // It had not ended in the run, and asks for more than was logged.
+    kExit,      // It has called exit(0), or returned. No exit handler has run.
+    kFailure,   // Or any other status.
   };
   Why why = Why::kStart;
   abi::Simulation simulation;
@@ -29,7 +30,7 @@ struct Halt {
 
   // As an evaluation begins: whether no earlier one can have had a later time than `highest_time`.
   bool knows_highest_time() const { return highest_time != probe::kNever && highest_time != 0 && highest_time >= time; }
-  bool is_end_of_task() const { return why >= Why::kExit; }
+  bool is_end_of_task() const { return why >= Why::kEndOfLog; }
   // Of the last evaluation, whether or not that has ended.
   std::uint64_t last_time() const { return simulation.is_evaluating != 0 ? time : ended_time.value_or(time); }
   // kBadInput if the task has ended, and never advanced its time.
@@ -37,6 +38,8 @@ struct Halt {
   std::uint64_t evaluations_ended() const { return simulation.evaluations - (simulation.is_evaluating != 0 ? 1 : 0); }
 };
 
+// For a question about what came after a halt at kEndOfLog.
+std::unexpected<Error> FailAsLogEnds(const Halt& halt);
 // kBadInput if the time is still 0 after more than a few evaluations.
 Result<> CheckTimeHasMoved(std::uint64_t time, std::uint64_t evaluations);
 

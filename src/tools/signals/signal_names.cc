@@ -173,10 +173,7 @@ void AddWords(const Signal& signal, std::size_t added_characters, std::vector<Si
   }
 }
 
-}  // namespace
-
-Result<Signal> FindSignal(const RtlModel& model, std::string_view text) {
-  const std::string name = WholeName(model, text);
+Result<Signal> FindKept(const RtlModel& model, const std::string& name) {
   if (Result<Signal> whole = FindAmong(model.assembled, Base::kTrace, name); whole || whole.error().kind != kNotFound) {
     if (whole) whole->is_assembled = true;
     return whole;
@@ -185,6 +182,48 @@ Result<Signal> FindSignal(const RtlModel& model, std::string_view text) {
   if (held) return held;
   Result<Signal> traced = FindAmong(model.trace.signals, Base::kTrace, name);
   return traced || held.error().kind == kNotFound ? traced : held;
+}
+
+std::span<const RtlOutput> OutputsOf(const RtlModel& model) {
+  return model.outputs ? *model.outputs : std::span<const RtlOutput>();
+}
+
+void AddOutputs(const RtlModel& model, const std::string& scope, std::uint64_t most_words, SignalList& list) {
+  std::map<std::string_view, std::string_view> shortest_names;  // By the name that is kept.
+  for (const auto& [name, kept_as] : OutputsOf(model)) {
+    if (scope.empty() || !IsWithin(name, scope) || IsWithin(kept_as, scope)) continue;
+    if (kept_as.empty()) {
+      if (name.rfind('.') == scope.size()) list.lost_outputs.push_back(name);
+      continue;
+    }
+    std::string_view& shortest = shortest_names.emplace(kept_as, name).first->second;
+    if (std::ranges::count(name, '.') < std::ranges::count(shortest, '.')) shortest = name;
+  }
+  for (const auto& [kept_as, name] : shortest_names) {
+    Result<Signal> signal = FindKept(model, std::string(kept_as));
+    if (!signal || signal->variable->kind > Kind::kReal ||
+        signal->size_bytes / BytesForBits(signal->variable->bits) > most_words) {
+      list.lost_outputs.emplace_back(name);
+      continue;
+    }
+    signal->name = name;
+    signal->size_bytes = BytesForBits(signal->variable->bits);
+    AddWords(*signal, name.size() - signal->variable->name.size(), list.signals);
+  }
+}
+
+}  // namespace
+
+Result<Signal> FindSignal(const RtlModel& model, std::string_view text) {
+  const std::string name = WholeName(model, text);
+  Result<Signal> signal = FindKept(model, name);
+  for (const auto& [port, kept_as] : OutputsOf(model)) {
+    if (signal || signal.error().kind != kNotFound) break;
+    if (kept_as.empty() || !IsWithin(name, port)) continue;
+    signal = FindKept(model, kept_as + name.substr(port.size()));
+    if (signal) signal->name = name;
+  }
+  return signal;
 }
 
 std::string ExplainMissing(const RtlModel& model, std::string_view text) {
@@ -228,10 +267,15 @@ std::string ExplainMissing(const RtlModel& model, std::string_view text) {
 
 std::string AssignmentsTo(const RtlModel& model, const Signal& signal) {
   std::string lines = model.assignments[signal.variable->assignments];
-  if (const Result<Signal> traced = FindAmong(model.trace.signals, Base::kTrace, signal.name)) {
+  // An earlier link gave an input none. Of the names that tracing has for its net, the first in order drives the rest.
+  const Result<Signal> traced = FindAmong(model.trace.signals, Base::kTrace, signal.name);
+  if (traced && lines.empty() && !model.outputs) {
+    const RtlVariable* driver = traced->variable;
     for (const RtlVariable& other : model.trace.signals) {
-      if (lines.empty() && other.offset == traced->offset) lines = model.assignments[other.assignments];
+      if (other.offset == traced->offset && other.drive_rank != 0 && other.drive_rank < driver->drive_rank)
+        driver = &other;
     }
+    lines = model.assignments[driver->assignments];
   }
   std::ranges::replace_if(lines, [](char each) { return each < ' ' || each > '~'; }, '?');
   return lines;
@@ -274,6 +318,7 @@ SignalList ListSignals(const RtlModel& model, std::string_view scope, std::uint6
       list.large_memories.push_back(WithAllWords(signal).value_or(signal));
     }
   }
+  AddOutputs(model, whole, most_words, list);
   if (const Result<Signal> one = FindSignal(model, scope); one && list.signals.empty() && list.large_memories.empty()) {
     if (one->variable->kind <= Kind::kReal && !one->is_part_of_word() && one->size_bytes <= kMostWordsOfScope) {
       AddWords(*one, one->name.size() - one->variable->name.size(), list.signals);

@@ -11,7 +11,7 @@ Result<Signal> FindSignal(const RtlModel& model, std::string_view text);
 // For kNotFound: why that may be, and the nearest names that there are.
 std::string ExplainMissing(const RtlModel& model, std::string_view text);
 
-// The RTL's lines that assign to it; or, if there are none, to another name for it.
+// The RTL's lines that assign to it.
 std::string AssignmentsTo(const RtlModel& model, const Signal& signal);
 
 inline constexpr std::string_view kUnreadTrace =
@@ -21,10 +21,12 @@ inline constexpr std::uint64_t kMostWordsOfScope = 1 << 20;
 struct SignalList {
   std::vector<Signal> signals;  // Single words, in order of scope and name.
   std::vector<Signal> large_memories;
-  std::vector<Signal> unwatchable;  // Strings, queues, objects and the like.
+  std::vector<Signal> unwatchable;        // Strings, queues, objects and the like.
+  std::vector<std::string> lost_outputs;  // The scope's own, which Verilator has not kept by any name.
 };
-// All in or below `scope`, which may be empty, or one variable. The words of a memory that has more than `most_words`
-// are among them only if it is `scope` itself, and within kMostWordsOfScope.
+// All in or below `scope`, which may be empty, or one variable; also its outputs that are kept under a name outside it.
+// The words of a memory that has more than `most_words` are among them only if it is `scope` itself, and within
+// kMostWordsOfScope.
 SignalList ListSignals(const RtlModel& model, std::string_view scope, std::uint64_t most_words);
 
 }  // namespace tine

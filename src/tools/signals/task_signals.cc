@@ -4,6 +4,7 @@
 
 #include "execute/dwarf/sequence.h"
 #include "execute/dwarf/value_text.h"
+#include "execute/rtl/ports.h"
 #include "tools/signals/signal_names.h"
 
 namespace tine {
@@ -232,6 +233,8 @@ Result<TaskSignals::Blamed> TaskSignals::Blame(std::string_view place, const Whe
   blamed.assignments = AssignmentsTo(model, signal);
   if (model.declared.empty() && !model.unconfirmed.value_or("").empty())
     blamed.omissions.push_back("the lines of RTL are not known: " + Printable(*model.unconfirmed));
+  if (blamed.assignments.contains(kInsideBlock))
+    blamed.omissions.emplace_back("the lines inside a hierarchical block are not known");
   if (blamed.assignments.ends_with(" more"))
     blamed.omissions.emplace_back("an earlier Tine kept only 12 lines; build the program afresh, and rerun the test");
   return blamed;

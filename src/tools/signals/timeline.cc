@@ -35,7 +35,7 @@ Result<std::unique_ptr<TaskTimeline>> TaskTimeline::Open(PastRun& past, const Ta
 bool TaskTimeline::SoonPassesItsLog() {
   constexpr std::chrono::seconds kPatience(30);
   const PastTask& task = *generations_[0].task;
-  if (!task.past().log().ChainOf(task.id()).Next()) return false;
+  if (task.past().saved().is_going() || !task.past().log().ChainOf(task.id()).Next()) return false;
   const std::stop_source stop;
   auto end = StartAsync([&] { return Replay({0, task.starts().back()}, {}, stop.get_token()); });
   const bool has_ended = end.wait_for(kPatience) == std::future_status::ready;
@@ -173,7 +173,7 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
   const std::uint64_t inherited = generations_.size() > 1 ? generations_[1].last_evaluation : 0;
   const auto is_the_moment = [&](const Halt& end) {
     if (end.simulation.is_evaluating != 0) return true;
-    return !when.time && (end.why == Why::kFailure || end.simulation.evaluations == inherited) &&
+    return !when.time && (end.why != Why::kExit || end.simulation.evaluations == inherited) &&
            has_model(end.simulation);
   };
   std::optional<TaskMoment> moment;

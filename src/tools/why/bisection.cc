@@ -18,6 +18,15 @@ std::size_t Bisection::first_bad() const {
   return std::find_if(verdicts_.lower_bound(last_good().value_or(0)), verdicts_.end(), fails)->first;
 }
 
+std::vector<std::size_t> Bisection::UntriedAfterFirstBad() const {
+  std::vector<std::size_t> places;
+  const std::size_t bad = first_bad();
+  for (std::size_t place = verdicts_.rbegin()->first; place > bad; --place) {
+    if (!verdicts_.contains(place)) places.push_back(place);
+  }
+  return places;
+}
+
 std::vector<std::size_t> Bisection::Next(std::size_t most) const {
   const std::optional<std::size_t> good = last_good();
   std::vector<std::size_t> open;  // The latest first.

@@ -15,7 +15,7 @@ enum class TrialVerdict : std::uint8_t {
 };
 
 // Places count from the oldest run. The last is known to fail. A bug may have come and gone several times, and then
-// this finds one of the times at which it came.
+// Next leads to one of the times at which it came.
 class Bisection {
  public:
   explicit Bisection(std::size_t count) : verdicts_{{count - 1, TrialVerdict::kFails}} {}
@@ -24,6 +24,9 @@ class Bisection {
   // Up to that many places to try at once. None, if all between last_good and first_bad have been tried.
   // Until one has passed, they are close together near first_bad, and reach back to the oldest.
   std::vector<std::size_t> Next(std::size_t most) const;
+
+  // The latest come first. If one passes, the bug came again after that.
+  std::vector<std::size_t> UntriedAfterFirstBad() const;
 
   // The latest that passes.
   std::optional<std::size_t> last_good() const;

@@ -1,98 +1,28 @@
 #include "tools/why/changes.h"
 
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include <set>
 
-#include "data/store/file_cursor.h"
-#include "execute/command/image_index.h"
+#include "tools/why/trial_files.h"
 
 namespace tine {
 namespace {
 
 using Words = std::vector<std::string>;
 
-constexpr std::uint64_t kMostComparedImageBytes = 64 << 20;
-
-// A file or a link in an image.
-struct PackedFile {
-  FileRef image;
-  abi::ImageEntry entry;  // Its `start` is from the start of the image.
-};
-using PackedFiles = std::map<std::string, PackedFile>;
-
-// The test's own, or else one of its steps, which have the same images.
-const CommandSetup& CommandOf(const TestSetup& setup) {
-  static const CommandSetup kNone;
-  return setup.command ? *setup.command : setup.before ? *setup.before : setup.after ? *setup.after : kNone;
-}
-
-struct Side {
-  static Result<Side> Of(RunService& service, const Trial& trial) {
-    const std::shared_ptr<const SavedJob> saved = TRY(SavedJob::Read(service, *trial.run));
-    return Side{RerunJob::Of(saved, *trial.test), TRY(service.OpenBlobs(saved->manifest))};
+// Each night may have a folder of its own. So a file goes by its path from the list's folder, unless it lies outside
+// that, and the other side has its whole path, or has nothing in its place.
+PackedFiles ByNames(const PackedFiles& files, const TrialFiles& side, const PackedFiles& others,
+                    const TrialFiles& other) {
+  PackedFiles named;
+  for (const auto& [path, file] : files) {
+    const std::filesystem::path relative = std::filesystem::path(path).lexically_relative(side.folder());
+    const std::string counterpart = (other.folder() / relative).lexically_normal();
+    const bool has_moved = !others.contains(path) && others.contains(counterpart) && !files.contains(counterpart);
+    named[has_moved || *relative.begin() != ".." ? relative.native() : path] = file;
   }
-
-  Result<Bytes> Read(const FileRef& file, std::uint64_t offset, std::uint64_t size) const {
-    FileCursor cursor(*blobs, file);
-    Bytes bytes;
-    while (bytes.size() < size) {
-      const ByteView piece = TRY(cursor.ReadUpTo(offset + bytes.size(), size - bytes.size()));
-      bytes.insert(bytes.end(), piece.begin(), piece.end());
-    }
-    return bytes;
-  }
-
-  // What is below the list's folder goes by its path from there, since each night may have a folder of its own.
-  Result<> AddFilesOf(const FileRef& image, PackedFiles& files) const {
-    const Bytes start = TRY(Read(image, 0, std::min<std::uint64_t>(image.size, sizeof(abi::ImageHeader))));
-    const abi::ImageHeader header = TRY(ReadImageHeader(start, image.size));
-    const Bytes index = TRY(Read(image, 0, abi::ImageIndexBytes(header)));
-    TRY(CheckImageIndex(header, index));
-    const std::uint64_t text = abi::ImageTextOffset(header);
-    const std::string folder = rerun.list()->commands->folder + "/";
-    Words paths(header.entry_count);  // Until its turn, each has its folder's.
-    for (std::size_t i = 0; i < paths.size(); ++i) {
-      abi::ImageEntry entry;
-      std::memcpy(&entry, &index[sizeof header + i * sizeof entry], sizeof entry);
-      const std::string path =
-          std::move(paths[i]).append(AsText(index).substr(text + entry.name_offset, entry.name_bytes));
-      if (S_ISLNK(entry.mode)) entry.start += text;
-      if (!S_ISDIR(entry.mode)) files[path.starts_with(folder) ? path.substr(folder.size()) : path] = {image, entry};
-      for (std::uint64_t k = 0; S_ISDIR(entry.mode) && k < entry.size; ++k) paths[entry.start + k] = path + "/";
-    }
-    return {};
-  }
-
-  // Of the images that the other does not have.
-  Result<PackedFiles> FilesApartFrom(const Side& other) const {
-    PackedFiles files;
-    const std::vector<FileRef> others = CommandOf(other.rerun.setup()).images;
-    for (const FileRef& image : CommandOf(rerun.setup()).images) {
-      if (std::ranges::count(others, image) == 0) TRY(AddFilesOf(image, files));
-    }
-    return files;
-  }
-
-  RerunJob rerun;
-  std::shared_ptr<BlobSource> blobs;
-};
-
-Result<bool> AreAlike(const Side& one, const PackedFile& first, const Side& other, const PackedFile& second) {
-  constexpr std::uint64_t kBytesAtOnce = 1 << 20;
-  const std::uint64_t size = first.entry.size;
-  if (first.entry.mode != second.entry.mode || size != second.entry.size) return false;
-  // In a large image, an equal size and time stand for equal contents, or this would read all of a team's tools.
-  if (first.image.size > kMostComparedImageBytes && first.entry.time_ns == second.entry.time_ns) return true;
-  for (std::uint64_t offset = 0; offset < size; offset += kBytesAtOnce) {
-    const std::uint64_t count = std::min(kBytesAtOnce, size - offset);
-    if (TRY(one.Read(first.image, first.entry.start + offset, count)) !=
-        TRY(other.Read(second.image, second.entry.start + offset, count))) {
-      return false;
-    }
-  }
-  return true;
+  return named;
 }
 
 template <class Value>
@@ -143,11 +73,43 @@ std::map<std::string, Bytes> KeysOf(const RerunJob& rerun) {
           {"cpus", Encode(CommandOf(setup).cpus)}};
 }
 
+// Those that either test opened come first, since a folder has much that no test reads.
+Result<> AddUnlikeFilesOfImages(TrialFiles& before, TrialFiles& after, Words& changes) {
+  const PackedFiles were = TRY(before.FilesApartFrom(&after));
+  const PackedFiles are = TRY(after.FilesApartFrom(&before));
+  std::array files = {ByNames(were, before, are, after), ByNames(are, after, were, before)};
+  std::vector<std::string> names;
+  for (const auto& [name, file] : files[0]) {
+    if (files[1].contains(name) && TRY(before.HasAlike(file, after, files[1].at(name)))) names.push_back(name);
+  }
+  for (const std::string& name : names) files[0].erase(name), files[1].erase(name);
+  std::array<PackedFiles, 2> opened;
+  if (files[0].size() + files[1].size() > 2) {
+    const std::array paths = {before.FindOpened(), after.FindOpened()};
+    for (const std::size_t side : {0, 1}) {
+      for (const auto& [name, file] : files[side]) {
+        if (!paths[side].contains(file.path)) continue;
+        for (const std::size_t each : {0, 1}) {
+          if (files[each].contains(name)) opened[each].emplace(name, files[each].at(name));
+        }
+      }
+    }
+  }
+  const auto are_alike = [](const PackedFile&, const PackedFile&) { return false; };
+  TRY(AddUnlike("file", opened[0], opened[1], are_alike, changes));
+  for (const std::size_t side : {0, 1}) {
+    for (const auto& [name, file] : opened[side]) files[side].erase(name);
+  }
+  const bool knows_opened = !opened[0].empty() || !opened[1].empty();
+  return AddUnlike(knows_opened ? "unopened file" : "file", files[0], files[1], are_alike, changes);
+}
+
 }  // namespace
 
 Result<Words> ListChanges(RunService& service, const Trial& one, const Trial& other) {
-  const Side before = TRY(Side::Of(service, one)), after = TRY(Side::Of(service, other));
-  const RerunJob &first = before.rerun, &second = after.rerun;
+  TrialFiles before = TRY(TrialFiles::Of(service, one));
+  TrialFiles after = TRY(TrialFiles::Of(service, other));
+  const RerunJob &first = before.rerun(), &second = after.rerun();
   Words changes;
   if (ArgumentsOf(first) != ArgumentsOf(second))
     changes.push_back(fmt::format("the arguments, from {} to {}", ArgumentsOf(first), ArgumentsOf(second)));
@@ -157,8 +119,7 @@ Result<Words> ListChanges(RunService& service, const Trial& one, const Trial& ot
   TRY(AddUnlike("expected file", first.setup().expect, second.setup().expect, std::equal_to(), changes));
   TRY(AddUnlike("key", KeysOf(first), KeysOf(second), std::equal_to(), changes));
   if (CommandOf(first.setup()).images.empty() || CommandOf(second.setup()).images.empty()) return changes;
-  const auto are_alike = [&](const PackedFile& a, const PackedFile& b) { return AreAlike(before, a, after, b); };
-  TRY(AddUnlike("file", TRY(before.FilesApartFrom(after)), TRY(after.FilesApartFrom(before)), are_alike, changes));
+  TRY(AddUnlikeFilesOfImages(before, after, changes));
   const CommandPlace &was = *first.list()->commands, &is = *second.list()->commands;
   if (was.folder != is.folder)
     changes.push_back(fmt::format("the list's folder, from {} to {}", was.folder, is.folder));

@@ -25,6 +25,11 @@ Result<Side> Open(SavedRun& saved, const TaskId& task, bool counts_evaluations) 
 }
 
 void AddNotes(const Parting& parting, Diagnosis& diagnosis) {
+  if (!parting.unsettled.empty()) {
+    diagnosis.notes.push_back(
+        fmt::format("signals such as {} differ within the evaluation in which the test ends, but may not have settled",
+                    parting.unsettled.front()));
+  }
   if (parting.differences.empty()) {
     diagnosis.notes.push_back(
         fmt::format("none of the {} signals that both models have differs while both tests run", parting.compared));

@@ -67,13 +67,15 @@ class Inquiry {
   Inquiry(RunService& service, std::vector<RunSummary> history, const TestCase& failure, const Trials::Options& options)
       : service_(service),
         history_(std::move(history)),
-        trials_(service, failure, options),
+        trials_(service, history_.back().id, failure, options),
         own_{history_.back().id, failure.task},
         explanation_{failure, {failure.task, failure.label(), FirstErrorOf(failure)}} {}
 
   Result<Explanation> Make() && {
     NoteReaders(history_.size() - 1);
+    const Diagnosis without_cause = explanation_.diagnosis;
     TRY(FindCause());
+    TRY(CheckIsSteady(without_cause));
     explanation_.trials.assign(trials_.all().begin(), trials_.all().end());
     return std::move(explanation_);
   }
@@ -109,8 +111,10 @@ class Inquiry {
       if (tests.empty() && IsAnswer(history_[place].status)) return GoodRun{place};
       const auto passed =
           std::ranges::find_if(tests, [&](const TestCase* test) { return CountsAsPassed(*test, failure()); });
-      const auto had_it = [&](const TestCase* test) { return CompareErrors(*test, failure()) != Likeness::kNone; };
-      if (passed != tests.end() && std::ranges::none_of(tests, had_it)) return GoodRun{place, **passed};
+      const auto likeness_of = [&](const TestCase* test) { return CompareErrors(*test, failure()).likeness; };
+      if (std::ranges::count(tests, Likeness::kSame, likeness_of) > 0) had_it_.insert(place);
+      if (passed != tests.end() && std::ranges::count(tests, Likeness::kNone, likeness_of) == std::ssize(tests))
+        return GoodRun{place, **passed};
     }
     return std::nullopt;
   }
@@ -137,7 +141,47 @@ class Inquiry {
       if (places.empty()) break;
       TRY(Try(series, places));
     }
+    // The bug may have gone and come again.
+    for (unsigned round = 0; round < kMostRounds; ++round) {
+      std::vector<std::size_t> places = UnknownAfterFirstBad(series);
+      if (places.empty()) break;
+      places.resize(std::min(places.size(), kTrialsAtOnce));
+      const std::optional<std::size_t> good = series.search.last_good();
+      TRY(Try(series, places));
+      if (series.search.last_good() != good) return Search(series);
+    }
     return series.search.last_good().has_value();
+  }
+
+  // Those that have not been tried, and did not have the error themselves. The latest come first.
+  std::vector<std::size_t> UnknownAfterFirstBad(const Series& series) const {
+    std::vector<std::size_t> places = series.search.UntriedAfterFirstBad();
+    std::erase_if(places, [&](std::size_t place) { return had_it_.contains(place); });
+    return places;
+  }
+
+  void NoteUnknownAfterFirstBad(const Series& series) {
+    if (const std::size_t count = UnknownAfterFirstBad(series).size(); count > 0) {
+      explanation_.diagnosis.notes.push_back(
+          fmt::format("{} after that were not tried, so it may have gone and come again", Counted(count, "run")));
+    }
+  }
+
+  // An error's numbers may come from the clock, as a time stamp's do. But so may the failure itself, and then a trial
+  // can pass or fail by luck.
+  Result<> CheckIsSteady(const Diagnosis& without_cause) {
+    constexpr std::size_t kRepeats = 12;
+    if (!explanation_.diagnosis.is_known() || IsRepeatedBy(*TRY(trials_.Run(own_)))) return {};
+    if (TRY(trials_.FindUnsteady(kRepeats)) == nullptr) {
+      explanation_.diagnosis.notes.emplace_back(
+          "its error has other numbers each time, but each trial had the same verdict when it was repeated");
+      return {};
+    }
+    explanation_.diagnosis = without_cause;
+    explanation_.passing.reset();
+    return Conclude(Kind::kUnknown,
+                    "It depends on the clock or the host, so no comparison can show a cause. A trial that was repeated "
+                    "had another verdict.");
   }
 
   // A task's id, which an error may have, is its place in the list.
@@ -159,11 +203,11 @@ class Inquiry {
     TRY(Try(programs, good ? std::vector{good->place, good->place + 1} : programs.search.Next(kTrialsAtOnce), {own_}));
     const Trial& control = *TRY(trials_.Run(own_));
     if (!control.test) return Fail(ErrorKind::kAbort, "the test could not be run again: {}", control.error);
-    if (!IsRepeatedBy(control)) {
+    if (!control.fails()) {
       return Conclude(Kind::kUnknown,
                       fmt::format("It depends on the clock or the host, so no comparison can show a cause. Run again "
                                   "just as it was, it {}.",
-                                  control.fails() ? "fails with " + Quoted(control.error) : DescribeVerdict(control)));
+                                  DescribeVerdict(control)));
     }
     if (good && !programs.search.last_good()) return ExplainWhyOldProgramFails(*good, programs);
     if (TRY(Search(programs))) return Conclude(Kind::kProgram, TRY(NameFirstBad(programs)));
@@ -223,6 +267,7 @@ class Inquiry {
   // Of a series in which none passes.
   Result<std::string> NameOldest(const Series& series) {
     const std::size_t place = series.search.first_bad();
+    NoteUnknownAfterFirstBad(series);
     return fmt::format("It passes with no earlier {} that could be tried, back to {}.", TRY(NounOf(series)),
                        Name(place));
   }
@@ -242,6 +287,7 @@ class Inquiry {
     const Trial& failing = *TRY(trials_.Run(series.At(history_[bad])));
     if (failing.likeness != Likeness::kSame)
       diagnosis.notes.push_back(fmt::format("for run {} it {}", ToString(history_[bad].id), DescribeVerdict(failing)));
+    NoteUnknownAfterFirstBad(series);
     AddChanges(passing, failing);
     if (!TRY(trials_.JobOf(own_)).is_command()) AddFirstSignals(service_, passing, failing, diagnosis);
     const std::string noun = TRY(NounOf(series));
@@ -267,6 +313,7 @@ class Inquiry {
   Trials trials_;
   const Variant own_;
   Explanation explanation_;
+  std::set<std::size_t> had_it_;  // The runs since the last good one in which the test's section had the error.
 };
 
 // The record of a list that is running has only the tests that have been joined.

@@ -6,6 +6,7 @@
 #include "base/scratch_folder.h"
 #include "base/small_file.h"
 #include "tools/report/test_groups.h"
+#include "tools/why/moved_error.h"
 
 namespace tine {
 
@@ -22,21 +23,23 @@ bool CountsAsPassed(const TestCase& test, const TestCase& failure) {
 
 std::string DescribeVerdict(const Trial& trial) {
   if (trial.passes()) return trial.test && trial.test->failure ? "has only its older errors" : "passes";
-  if (trial.likeness == Likeness::kAtOtherLine)
-    return fmt::format("fails with the same words at another line ({})", trial.error);
+  if (trial.likeness == Likeness::kAtOtherLine) {
+    return fmt::format("fails with the same words at another line{} ({})",
+                       trial.fails() ? "" : ", which may be another error", trial.error);
+  }
   if (trial.fails()) return "fails in the same way";
   return fmt::format("{} ({})", trial.test ? "has another error" : "cannot be run", trial.error);
 }
 
-Likeness CompareErrors(const TestCase& one, const TestCase& other) {
-  if (!one.failure || !other.failure || one.timed_out != other.timed_out) return Likeness::kNone;
+ErrorPair CompareErrors(const TestCase& one, const TestCase& other) {
+  if (!one.failure || !other.failure || one.timed_out != other.timed_out) return {};
   // The error that is asked about may be behind another, or before it.
   const Findings wanted = FindingsOf(other);
   const std::string error = other.new_error.empty() ? wanted.front().Sentence() : other.new_error;
   std::vector<std::pair<std::string, std::string>> pairs;
   for (const Finding& finding : FindingsOf(one)) pairs.emplace_back(finding.Sentence(), error);
   if (one.findings.empty() || other.findings.empty()) pairs.emplace_back(FirstErrorOf(one), FirstErrorOf(other));
-  Likeness likeness = Likeness::kNone;
+  ErrorPair found;
   for (const auto& [ones, others] : pairs) {
     Signatures signatures;
     signatures.Add(ones);
@@ -47,10 +50,10 @@ Likeness CompareErrors(const TestCase& one, const TestCase& other) {
       RE2::GlobalReplace(&signature, kLine, R"(\1)");
       return signature;
     };
-    if (signatures.Of(ones) == signatures.Of(others)) return Likeness::kSame;
-    if (without_lines(ones) == without_lines(others)) likeness = Likeness::kAtOtherLine;
+    if (signatures.Of(ones) == signatures.Of(others)) return {Likeness::kSame, {ones, others}};
+    if (without_lines(ones) == without_lines(others)) found = {Likeness::kAtOtherLine, {ones, others}};
   }
-  return likeness;
+  return found;
 }
 
 Trials::~Trials() {
@@ -89,6 +92,27 @@ Result<std::vector<const Trial*>> Trials::Run(std::span<const Variant> variants)
   TRY(RunTogether(fresh));
   for (std::size_t i = earlier_count; i < trials_.size(); ++i) options_.on_trial(trials_[i]);
   return results;
+}
+
+Result<const Trial*> Trials::FindUnsteady(std::size_t count) {
+  constexpr std::size_t kAtOnce = 4;
+  std::vector<const Trial*> decided;
+  for (const Trial& trial : trials_) {
+    if (trial.passes() || trial.fails()) decided.push_back(&trial);
+  }
+  for (std::size_t done = 0; !decided.empty() && done < std::max(count, decided.size()); done += kAtOnce) {
+    std::vector<Trial*> again;
+    again.reserve(kAtOnce);
+    for (std::size_t i = done; i < done + kAtOnce; ++i) {
+      again.push_back(&trials_.emplace_back(decided[i % decided.size()]->variant));
+    }
+    TRY(RunTogether(again));
+    for (const Trial* trial : again) options_.on_trial(*trial);
+    for (std::size_t i = 0; i < kAtOnce; ++i) {
+      if (again[i]->verdict != decided[(done + i) % decided.size()]->verdict) return again[i];
+    }
+  }
+  return nullptr;
 }
 
 Result<> Trials::RunTogether(std::span<Trial* const> trials) {
@@ -159,8 +183,13 @@ Result<> Trials::Judge(Trial& trial, const std::string& said) {
     trial.verdict = TrialVerdict::kPasses;
     return {};
   }
-  trial.likeness = CompareErrors(test, failure_);
-  if (trial.likeness != Likeness::kNone) trial.verdict = TrialVerdict::kFails;
+  const auto [likeness, sentences] = CompareErrors(test, failure_);
+  trial.likeness = likeness;
+  if (likeness == Likeness::kSame ||
+      (likeness == Likeness::kAtOtherLine &&
+       HasOnlyMoved(service_, {*trial.run, test, sentences[0]}, {run_, failure_, sentences[1]}))) {
+    trial.verdict = TrialVerdict::kFails;
+  }
   if (failure_.new_error.empty()) return {};
   const auto is_asked = [&](const Finding& finding) { return finding.Sentence() == failure_.new_error; };
   if (std::ranges::any_of(test.findings, is_asked)) trial.error = failure_.new_error;

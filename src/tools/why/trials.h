@@ -16,9 +16,13 @@ struct Variant {
   std::optional<RunId> inputs_of;
 };
 
-// Of two first errors, but for their numbers. An assertion moves from build to build, so another line counts too.
+// Of two first errors, but for their numbers. One at another line may be the same, which has moved: see moved_error.h.
 enum class Likeness : std::uint8_t { kNone, kAtOtherLine, kSame };
-Likeness CompareErrors(const TestCase& one, const TestCase& other);
+struct ErrorPair {
+  Likeness likeness = Likeness::kNone;
+  std::array<std::string, 2> sentences;  // Unless that is kNone.
+};
+ErrorPair CompareErrors(const TestCase& one, const TestCase& other);
 // Whether it has passed; or, if the question is about a new error behind older ones, has only those.
 bool CountsAsPassed(const TestCase& test, const TestCase& failure);
 
@@ -47,8 +51,8 @@ class Trials {
   };
 
   // `service` must outlive it.
-  Trials(RunService& service, TestCase failure, Options options)
-      : service_(service), failure_(std::move(failure)), options_(std::move(options)) {}
+  Trials(RunService& service, RunId run, TestCase failure, Options options)
+      : service_(service), run_(run), failure_(std::move(failure)), options_(std::move(options)) {}
   Trials(const Trials&) = delete;
   ~Trials();
 
@@ -61,6 +65,9 @@ class Trials {
   // In order. Variants with equal jobs share one trial, whenever that was made. One that cannot be made is unclear.
   Result<std::vector<const Trial*>> Run(std::span<const Variant> variants);
   Result<const Trial*> Run(const Variant& variant) { return TRY(Run({&variant, 1})).front(); }
+  // Runs each that has passed or failed again, and some that many times in all. Gives one that then did otherwise, or
+  // null.
+  Result<const Trial*> FindUnsteady(std::size_t count);
   const std::deque<Trial>& all() const { return trials_; }
 
  private:
@@ -69,6 +76,7 @@ class Trials {
   Result<> Judge(Trial& trial, const std::string& said);
 
   RunService& service_;
+  const RunId run_;  // Of the failure.
   const TestCase failure_;
   const Options options_;
   std::optional<std::chrono::milliseconds> timeout_;

@@ -37,6 +37,7 @@ Result<FilePointer> OpenExisting(const InodePointer& inode, int flags) {
   if (writes && IsRunning(inode)) return Error(ETXTBSY);
   if ((flags & O_TRUNC) != 0) TRY(Truncate(*inode, 0));
   inode->cache_signs.was_read |= !writes;
+  TraceOpen(*inode);
   return std::make_shared<RegularFile>(inode, kept);
 }
 

@@ -143,4 +143,8 @@ const InodePointer& RootFolder() {
   return root;
 }
 
+void TraceOpen(const Inode& file) {
+  if ((launch().options & abi::command::kTraceOpens) != 0) SendToNode(MessageKind::kTrace, file.Path());
+}
+
 }  // namespace tine::kernel

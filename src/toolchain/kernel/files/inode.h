@@ -86,4 +86,7 @@ class Inode : public std::enable_shared_from_this<Inode> {
 
 const InodePointer& RootFolder();
 
+// See abi::command::kTraceOpens.
+void TraceOpen(const Inode& file);
+
 }  // namespace tine::kernel

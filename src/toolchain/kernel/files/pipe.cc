@@ -144,9 +144,11 @@ bool HasNoWriter(const File& file) {
   return static_cast<const PipeEnd&>(file).pipe().writers == 0;
 }
 
-bool IsInputOf(const File& file, int process) {
+IsInput IsInputOf(const File& file, int process) {
   const Pipe& pipe = static_cast<const PipeEnd&>(file).pipe();
-  return !pipe.pages.empty() || pipe.consumers.contains(process);
+  if (pipe.consumers.contains(process)) return IsInput::kYes;
+  if (pipe.consumers.empty()) return pipe.pages.empty() ? IsInput::kPerhaps : IsInput::kYes;
+  return pipe.pages.empty() ? IsInput::kNo : IsInput::kPerhaps;
 }
 
 std::uint64_t RoomInPipe(const File& file) {

@@ -55,6 +55,7 @@ std::string OtherNameOf(const InodePointer& file, const std::string& path) {
 Result<std::string> FindWhatToLoad(InodePointer file, ProgramToLoad& next) {
   std::string path = next.path;
   for (int depth = 0;; ++depth) {
+    TraceOpen(*file);
     const std::string start = file->contents.Read(0, kFirstLineBytes);
     if (!start.starts_with("#!")) break;
     if (depth == kMostInterpreters) return Error(ELOOP);
