@@ -23,7 +23,8 @@ class CommandAttempt final : private CommandHost {
   std::chrono::nanoseconds own_processor_time() const { return usage_.processor_time - earlier_time_; }
   // Of images, which no test on this node had needed before.
   std::uint64_t loaded_bytes() const { return loaded_bytes_; }
-  // These two are for a step.
+  // These three are for a step.
+  const ByteCounts& given_bytes() const { return given_bytes_; }
   const std::string& passed_names() const { return passed_names_; }
   bool has_met_seed() const { return has_met_seed_; }
 
@@ -52,6 +53,9 @@ class CommandAttempt final : private CommandHost {
   Result<> StartOutput(const std::string& name, std::uint64_t size) override;
   Result<> AddToOutput(ByteView bytes) override;
   Result<> Observe(const CommandUsage& usage) override;
+  void Trace(std::string_view line) override {
+    if (context_.on_opened) context_.on_opened(line);
+  }
   LongFiles* long_files() override { return &long_files_; }
   bool WantsPause() override;
   bool WantsEnd() const override { return is_parting_; }
@@ -78,6 +82,7 @@ class CommandAttempt final : private CommandHost {
   bool is_judged_ = false;  // It has ended, and its log has how.
   bool is_parting_ = false;
   std::string passed_names_;
+  ByteCounts given_bytes_;
   bool has_met_seed_ = false;
   DraftFile* output_ = nullptr;
   CommandUsage usage_;

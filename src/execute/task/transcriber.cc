@@ -43,6 +43,20 @@ Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
   return {};
 }
 
+Result<> Transcriber::VisitOwnText(std::uint64_t& seen_bytes, const Visitor& visit) const {
+  std::vector<std::pair<abi::Stream, Blob>> unseen;  // The latest first.
+  std::uint64_t left = own_text_bytes_ - std::exchange(seen_bytes, own_text_bytes_);
+  for (auto piece = transcript_.text.rbegin(); left > 0 && piece != transcript_.text.rend(); ++piece) {
+    if (piece->task != blobs_.task()) continue;
+    const Blob text = TRY(piece->text.Read(blobs_));
+    const ByteView end = text.bytes().last(std::min(left, text.bytes().size()));
+    unseen.emplace_back(piece->stream, Blob(ToBytes(end)));
+    left -= end.size();
+  }
+  for (; !unseen.empty(); unseen.pop_back()) visit(unseen.back().first, unseen.back().second.bytes());
+  return {};
+}
+
 bool Transcriber::TakesTextPlainly() const {
   return routes_.empty() && own_text_bytes_ < kMostTextBytes / 2 && own_pieces_ < kMostPieces / 2;
 }
@@ -70,8 +84,8 @@ void Transcriber::AddChildSteps(const Transcript& child, Step join) {
 
 bool Transcriber::AddWarning(const Warning& warning) {
   std::vector<Warning>& all = transcript_.warnings;
-  // There are no more of those than the submitter had variables.
-  const bool has_room = warning.kind == abi::Warn::Kind::kVariable ||
+  // There are no more of those than the submitter had variables, or the test was given files.
+  const bool has_room = warning.kind == abi::Warn::Kind::kVariable || warning.kind == abi::Warn::Kind::kKept ||
                         std::ranges::count(all, warning.kind, &Warning::kind) < Warning::kMostOfAKind;
   const bool is_kept = has_room && std::ranges::count(all, warning.text, &Warning::text) == 0;
   if (is_kept) all.push_back(warning);
