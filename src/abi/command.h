@@ -96,6 +96,13 @@ inline constexpr std::uint64_t kMayObject = 1 << 24;
 inline constexpr std::uint64_t kSeesStops = 1 << 25;
 // The test is one of several seeds, and only plusargs have its own.
 inline constexpr std::uint64_t kHasSeedInPlusargs = 1 << 26;
+// The test is one of several seeds, and only its command, its arguments or its variables can have its own.
+inline constexpr std::uint64_t kHasSeedInWords = 1 << 27;
+
+// Begins the subject of an objection to a simulator's status. Then comes '1' if the simulator printed an error at which
+// it ends, and else '0'. If its stdout is a file, the last line of that follows, and the path from the test's folder of
+// each file that it wrote, each after a NUL.
+inline constexpr char kSubjectOfStatus = '=';
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {

@@ -8,7 +8,7 @@ namespace tine::abi {
 
 // Sticky, and with no permissions, so no file that could be packed has it.
 inline constexpr std::uint16_t kModeOfWithheldFile = 0101000;
-// To open or run such a file fails the test, with its path and then this.
+// To open, run or move such a file, or to ask for access to it, fails the test, with its path and then this.
 inline constexpr std::string_view kIsWithheld = " is another test's file, which an export of one test leaves out";
 
 }  // namespace tine::abi

@@ -1,5 +1,6 @@
 """A submission packs all that its tests can reach, shares no private file, and leaves a failed run in its night if it is refused."""
 
+import os
 import random
 import shutil
 
@@ -99,8 +100,8 @@ def test_a_run_is_private_just_if_a_file_that_reaches_it_is(users, tmp_path, com
         folder.chmod(modes[1])
         listed = write_list(tmp_path / "list", {"t": []}, **({"include": [str(file)]} if way == "include" else {}))
         flags = {"live": ["--live", f"k={file}"], "input": ["--input", file]}.get(way.split()[-1], [])
-        with open(file if way == "stdin" else "/dev/null", "rb") as stdin:
-            ran = alice.run("--tests", listed, *flags, program, stdin=stdin)
+        redirect = (lambda file=file: os.dup2(os.open(file, os.O_RDONLY), 0)) if way == "stdin" else None
+        ran = alice.run("--tests", listed, *flags, program, preexec_fn=redirect)
         is_private = modes[0] == 0o600 or modes[1] == 0o700
         assert ran.code == 0 and (users[1]("wait", ran.result["run"]).code != 0) == is_private, (way, modes, ran)
 

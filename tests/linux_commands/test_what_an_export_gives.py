@@ -65,16 +65,26 @@ def exports_on_zeros(tine, tmp_path, first):
     (folder / "vectors").write_text("vectors")
     tests = {"a": {"command": "true", "files": {"own": "vectors"}},
              "b": {"command": f"{first}; [ -n \"$SHOW\" ] && od -c vectors; cmp -s vectors /dev/null || exit 1"}}
-    run = tine.run("--tests", write_list(folder, tests, image=str(image_of("cmp", "chmod", "od")))).result["run"]
+    run = tine.run("--tests", write_list(folder, tests, image=str(image_of("cmp", "chmod", "od", "mv", "ln")))).result["run"]
     if tine("export", run, "--task", "b", tmp_path / "export").code != 0:
         return False
     with Tine(tmp_path / "elsewhere") as other:
         return "\\0" in other("rerun", other.check("import", tmp_path / "export").strip(), "--task", "b", "--env", "SHOW=1").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="W3952: the mark is the mode")
-def test_a_test_that_sets_modes_first_is_not_exported_on_zeros(tine, tmp_path):
-    assert not exports_on_zeros(tine, tmp_path, "chmod -R u+rw .")
+@pytest.mark.parametrize("first", ["chmod -R u+rw .", "ln vectors v; chmod 644 v", "mv vectors v; chmod 400 v; mv v vectors"])
+def test_a_test_that_sets_modes_first_is_not_exported_on_zeros(tine, tmp_path, first):
+    assert not exports_on_zeros(tine, tmp_path, first)
+
+
+@pytest.mark.parametrize(("command", "is_exported"), [("[ -r vectors ] && exit 1; exit 1", False), ("chmod -R u+rw .; exit 1", True),
+                                                      ("echo a > f; chmod 1000 f; [ -r f ]; exit 1", True)])
+def test_a_test_is_exported_just_if_it_needs_nothing_of_anothers_file(tine, tmp_path, command, is_exported):
+    (folder := tmp_path / "list").mkdir()
+    (folder / "vectors").write_text("vectors")
+    tests = {"a": {"command": "true", "files": {"own": "vectors"}}, "b": {"command": command}}
+    run = tine.run("--tests", write_list(folder, tests, image=str(image_of("chmod")))).result["run"]
+    assert (tine("export", run, "--task", "b", tmp_path / "export").code == 0) == is_exported
 
 
 def test_a_test_that_sets_no_modes_is_not_exported_on_zeros(tine, tmp_path):

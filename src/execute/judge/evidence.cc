@@ -3,7 +3,9 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "abi/command.h"
 #include "execute/judge/compiled_pattern.h"
 
 namespace tine {
@@ -12,6 +14,8 @@ namespace {
 using Objection = JudgedPart::Objection;
 
 constexpr std::size_t kMostErrors = 10'000;
+// The subject of an objection to the status of a simulator that did not say why it ended.
+constexpr std::string_view kToldByNothing = "\n";
 
 // The first group of the pattern, or nothing. Every line that matches has `clue`, which is far quicker to look for.
 std::string_view Find(std::string_view line, std::string_view clue, const LazyRE2& pattern) {
@@ -63,7 +67,7 @@ bool TellsStatus(std::string_view error, const Objection& objection) {
 // Before cocotb 2, its log names a test without its module.
 bool Tells(std::string_view error, const Objection& objection) {
   const std::string_view subject = objection.subject;
-  if (subject.empty()) return TellsStatus(error, objection);
+  if (subject.empty() || subject == kToldByNothing) return TellsStatus(error, objection);
   if (const std::size_t place = error.find(subject); place != std::string_view::npos) {
     const std::string_view rest = error.substr(place + subject.size());
     if (rest.empty() || rest.front() == ' ' || rest.front() == '!') return true;
@@ -71,17 +75,34 @@ bool Tells(std::string_view error, const Objection& objection) {
   return error.starts_with(fmt::format("{} failed", subject.substr(subject.rfind('.') + 1)));
 }
 
+bool IsTestsText(std::string_view log) { return log.starts_with(kStdoutLog) || log.starts_with(kStderrLog); }
+
 }  // namespace
 
 Evidence::Evidence(const JudgedPart& part)
-    : part_(part), excuse_(part.excuse ? CompiledPattern(*part.excuse) : nullptr), untold_(part.objections) {
-  // A script that expects a failure sends the simulator's text to a file that is not judged, and checks that itself.
-  std::erase_if(untold_, [&](const Objection& objection) {
-    return objection.subject.starts_with('>') && std::ranges::count(part.logs, objection.subject.substr(1)) == 0;
-  });
-  for (Objection& objection : untold_) {
-    if (objection.subject.starts_with('>')) objection.subject.clear();
+    : part_(part), excuse_(part.excuse ? CompiledPattern(*part.excuse) : nullptr) {
+  for (const Objection& objection : part.objections) {
+    if (objection.subject.starts_with(abi::command::kSubjectOfStatus)) {
+      AddStatus(objection);
+    } else if (!objection.subject.starts_with('>')) {
+      untold_.push_back({objection});
+    } else if (std::ranges::count(part.logs, objection.subject.substr(1)) > 0) {
+      untold_.push_back({{.sentence = objection.sentence}});  // A saved run's kernel may name only its stdout's file.
+    }
   }
+}
+
+// A script that expects a failure sends the simulator's text to a file that is not judged, and checks that itself.
+void Evidence::AddStatus(const Objection& objection) {
+  std::vector<std::string> all;
+  for (const auto& field : std::views::split(objection.subject, '\0')) all.emplace_back(field.begin(), field.end());
+  Untold status = {
+      {.subject = std::string(all[0].ends_with('1') ? "" : kToldByNothing), .sentence = objection.sentence}};
+  if (all.size() > 1 && std::ranges::find_first_of(all | std::views::drop(2), part_.logs) == all.end()) {
+    // With no text, the script has nothing to check, and any log has all of it.
+    if (!all[1].empty() || std::ranges::all_of(part_.logs, IsTestsText)) status.needs_line = all[1];
+  }
+  untold_.push_back(std::move(status));
 }
 
 bool Evidence::IsExcused(std::string_view text) const { return excuse_ && RE2::PartialMatch(text, *excuse_); }
@@ -92,6 +113,9 @@ void Evidence::AddError(Finding error) {
 }
 
 void Evidence::See(const LineSearch::Seen& line) {
+  for (Untold& objection : untold_) {
+    if (objection.needs_line == line.text && !IsTestsText(line.file)) objection.needs_line.reset();
+  }
   if (!line.error.empty()) {
     std::erase_if(untold_, [&](const Objection& objection) { return Tells(line.error, objection); });
     doubtful_.reset();
@@ -139,7 +163,8 @@ Findings Evidence::Demand() {
               .end_offset = end_offset});
   }
   Findings findings = std::move(errors_);
-  for (Objection& objection : untold_) {
+  for (Untold& objection : untold_) {
+    if (objection.needs_line) continue;
     const bool is_absence = objection.subject == objection.sentence;
     findings.push_back({.kind = is_absence ? Finding::Kind::kNoEvidence : Finding::Kind::kError,
                         .text = std::move(objection.sentence)});

@@ -21,6 +21,11 @@ class Evidence {
   Findings Demand();
 
  private:
+  struct Untold : JudgedPart::Objection {
+    std::optional<std::string> needs_line;  // It stands only once one of the test's own logs has had this.
+  };
+
+  void AddStatus(const JudgedPart::Objection& objection);
   bool IsExcused(std::string_view text) const;
   void SeeSimulators(const LineSearch::Seen& line);
   void AddError(Finding error);
@@ -28,7 +33,7 @@ class Evidence {
   const JudgedPart& part_;
   std::shared_ptr<const re2::RE2> excuse_;
   LibraryReports libraries_;
-  std::vector<JudgedPart::Objection> untold_;
+  std::vector<Untold> untold_;
   Findings errors_;
   std::optional<Finding> doubtful_;  // It has the form of an error of Icarus's, and a later line will tell.
   std::string last_error_;           // Until the $stop with which Verilator follows it.

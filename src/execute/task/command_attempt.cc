@@ -103,6 +103,7 @@ Result<CommandSpec> CommandAttempt::Describe() {
   if (test_.rules_version() >= kRulesOfFindings) {
     spec.options |= abi::command::kMayObject;
     if (step_ == nullptr && HasSeedOnlyInPlusargs(test_)) spec.options |= abi::command::kHasSeedInPlusargs;
+    if (step_ == nullptr && HasSeedOnlyInWords(test_)) spec.options |= abi::command::kHasSeedInWords;
     if (!test_.HasOwnEvidence() && !test_.Excuses("vvp ended at $stop")) spec.options |= abi::command::kSeesStops;
   }
   if (context_.on_opened) spec.options |= abi::command::kTraceOpens;

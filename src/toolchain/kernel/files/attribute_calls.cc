@@ -40,7 +40,7 @@ CallResult Statx(int folder, Address path, int flags, unsigned /*wanted*/, User<
   const auto stamp = [](const timespec& time) {
     return statx_timestamp{time.tv_sec, static_cast<std::uint32_t>(time.tv_nsec)};
   };
-  struct statx answer{};
+  struct statx answer {};
   answer.stx_mask = STATX_BASIC_STATS;
   answer.stx_blksize = status.st_blksize;
   answer.stx_nlink = status.st_nlink;
@@ -85,7 +85,9 @@ CallResult Fstatfs(int descriptor, User<struct statfs> to) {
 
 CallResult Faccessat2(int folder, Address path, int access, int flags) {
   if ((access & ~(R_OK | W_OK | X_OK)) != 0) return Error(EINVAL);
-  return TRY(InodeAt(folder, path, flags, AT_EACCESS))->Allows(access) ? CallResult(0) : Error(EACCES);
+  const InodePointer inode = TRY(InodeAt(folder, path, flags, AT_EACCESS));
+  if (access != F_OK) FailIfWithheld(*inode);
+  return inode->Allows(access) ? CallResult(0) : Error(EACCES);
 }
 CallResult Faccessat(int folder, Address path, int access) { return Faccessat2(folder, path, access, 0); }
 

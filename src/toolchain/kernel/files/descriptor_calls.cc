@@ -3,7 +3,6 @@
 #include <linux/close_range.h>
 #include <linux/openat2.h>
 #include <sys/ioctl.h>
-#include "abi/withheld_file.h"
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/files/disk_files.h"
 #include "toolchain/kernel/files/locks.h"
@@ -27,7 +26,7 @@ Result<FilePointer> OpenExisting(const InodePointer& inode, int flags) {
   const bool writes = (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0;
   if (S_ISLNK(inode->mode)) return Error(ELOOP);
   if (inode->is_folder() && (writes || (flags & O_CREAT) != 0)) return Error(EISDIR);
-  if (inode->mode == abi::kModeOfWithheldFile) FailTest(inode->Path().append(abi::kIsWithheld));
+  FailIfWithheld(*inode);
   if (!inode->Allows(((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0))) return Error(EACCES);
   if (inode->is_folder()) return std::make_shared<FolderFile>(inode, kept);
   if (inode->behaviour && inode->behaviour->open) return inode->behaviour->open(inode, kept | (flags & O_NOCTTY));

@@ -1,6 +1,7 @@
 #include "toolchain/kernel/files/file.h"
 
 #include "toolchain/kernel/files/locks.h"
+#include "toolchain/kernel/files/pipe.h"
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/signals.h"
 
@@ -36,6 +37,7 @@ CallResult FreeDescriptor(int least) {
 
 CallResult Install(FilePointer file, int flags, int least) {
   const int number = TRY(FreeDescriptor(least));
+  NoteRedirection(*file, number);
   ThisProcess().descriptors.Put(number, {std::move(file), (flags & O_CLOEXEC) != 0});
   return number;
 }

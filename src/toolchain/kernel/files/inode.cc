@@ -1,6 +1,8 @@
 #include "toolchain/kernel/files/inode.h"
 
 #include <algorithm>
+#include "abi/withheld_file.h"
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/files/images.h"
@@ -40,7 +42,7 @@ std::string Inode::Path() const {
 
 struct stat Inode::Status() {
   LookForMappedWrites();
-  struct stat status{};
+  struct stat status {};
   status.st_dev = 1;
   status.st_ino = number;
   status.st_mode = mode;
@@ -77,6 +79,7 @@ const std::map<std::string, InodePointer>& Inode::entries() {
         inode->links = 1;
         inode->parent = shared_from_this();
         inode->name = entry_name;
+        inode->is_withheld = entry.mode == abi::kModeOfWithheldFile;
       }
       inode->mode = (inode->mode & S_IFMT) | (entry.mode & ALLPERMS);
       inode->accessed = inode->modified = inode->changed = DateOfImageTime(entry.time_ns);
@@ -141,6 +144,10 @@ const InodePointer& RootFolder() {
     return folder;
   }();
   return root;
+}
+
+void FailIfWithheld(const Inode& file) {
+  if (file.is_withheld) FailTest(file.Path().append(abi::kIsWithheld));
 }
 
 void TraceOpen(const Inode& file) {

@@ -63,8 +63,9 @@ class Inode : public std::enable_shared_from_this<Inode> {
 
   std::uint64_t number = 0;
   std::uint32_t mode = 0;
-  std::uint32_t links = 0;  // Its names.
-  bool is_new = false;      // The test made it, or gave it a name.
+  std::uint32_t links = 0;   // Its names.
+  bool is_new = false;       // The test made it, or gave it a name.
+  bool is_withheld = false;  // See abi/withheld_file.h. It stays so, whatever mode or name it is given.
   std::uint64_t device = 0;
   Nanoseconds accessed = 0, modified = 0, changed = 0;
   CacheSigns cache_signs;
@@ -86,6 +87,8 @@ class Inode : public std::enable_shared_from_this<Inode> {
 
 const InodePointer& RootFolder();
 
+// For each use of a file whose result an export would have changed.
+void FailIfWithheld(const Inode& file);
 // See abi::command::kTraceOpens.
 void TraceOpen(const Inode& file);
 

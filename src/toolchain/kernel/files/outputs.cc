@@ -1,6 +1,7 @@
 #include "toolchain/kernel/files/outputs.h"
 
 #include "abi/passed_names.h"
+#include "abi/withheld_file.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/linked_folders.h"
@@ -59,6 +60,10 @@ struct Sender {
 
   // `named` is the file, or a link to it.
   void SendFile(const std::string& name, const std::string& output_name, const Inode& named, Inode& file) {
+    // It was moved or linked, and its zeros would pass for an output.
+    if (file.is_withheld && (launch().options & abi::command::kMayObject) != 0 && !std::exchange(has_objected, true)) {
+      SendToNode(MessageKind::kObjection, Text(abi::kIsWithheld, "\n", name, abi::kIsWithheld));
+    }
     const abi::command::Output output = {file.contents.OwnOffset(), file.contents.size()};
     SendToNode(MessageKind::kOutput, Text(BytesOf(output), output_name));
     const std::uint64_t given = file.contents.given_end();
@@ -75,6 +80,7 @@ struct Sender {
   const OutputFolders& folders;
   const bool without_mapped;
   Times times;
+  bool has_objected = false;
 };
 
 }  // namespace

@@ -30,6 +30,9 @@ struct Pipe {
   std::uint64_t readers_ever = 0, writers_ever = 0;
   WakeupCounts wakeups;
   std::set<int> consumers;  // The processes that have read it, by themselves or through a descendant.
+  // Those that it was redirected to: each that opened it to read, or first made an end of it their stdin.
+  std::set<int> takers;
+  bool is_output = false;  // Some output was redirected to it, or it has been written.
 };
 
 class PipeEnd : public File {
@@ -42,6 +45,7 @@ class PipeEnd : public File {
     // A partner that is there now counts as one that has come.
     readers_before_ = pipe_->readers_ever - pipe_->readers;
     writers_before_ = pipe_->writers_ever - pipe_->writers;
+    is_first_end_ = !needs_partner_ && (is_readable() ? pipe_->readers_ever : pipe_->writers_ever) == 0;
     Count(1);
     pipe_->readers_ever += is_readable() ? 1 : 0;
     pipe_->writers_ever += is_writable() ? 1 : 0;
@@ -53,6 +57,14 @@ class PipeEnd : public File {
   bool has_had_partner() const {
     if (!needs_partner_) return true;
     return is_readable() ? pipe_->writers_ever != writers_before_ : pipe_->readers_ever != readers_before_;
+  }
+
+  void NoteRedirection(int number) {
+    const bool is_opened = !std::exchange(has_descriptor_, true);
+    if (is_opened && is_first_end_) return;
+    const bool becomes_stdin = number == 0 && !std::exchange(has_been_stdin_, true);
+    if (is_readable() && (is_opened || becomes_stdin)) pipe_->takers.insert(ThisProcess().id);
+    pipe_->is_output |= is_writable();
   }
 
   CallResult Read(Buffers& to, Offset /*offset*/) override {
@@ -83,6 +95,7 @@ class PipeEnd : public File {
     while (from.size() > 0 && !pipe_->is_full()) pipe_->pages.push_back({from.Take(std::min(from.size(), kPageBytes))});
     if (from.size() == size) return Error(EAGAIN);
     ++pipe_->wakeups.input;
+    pipe_->is_output = true;
     if (inode()->parent) inode()->NoteModified();
     return size - from.size();
   }
@@ -110,6 +123,8 @@ class PipeEnd : public File {
   std::shared_ptr<Pipe> pipe_;
   bool needs_partner_;  // A pipe with no name had both ends from the start.
   std::uint64_t readers_before_ = 0, writers_before_ = 0;
+  bool is_first_end_ = false;  // One of the two that `pipe` makes.
+  bool has_descriptor_ = false, has_been_stdin_ = false;
 };
 
 }  // namespace
@@ -144,11 +159,16 @@ bool HasNoWriter(const File& file) {
   return static_cast<const PipeEnd&>(file).pipe().writers == 0;
 }
 
-IsInput IsInputOf(const File& file, int process) {
+void NoteRedirection(File& file, int number) {
+  if (file.kind() == File::Kind::kPipe) static_cast<PipeEnd&>(file).NoteRedirection(number);
+}
+
+bool IsInputOf(const File& file, int process) {
   const Pipe& pipe = static_cast<const PipeEnd&>(file).pipe();
-  if (pipe.consumers.contains(process)) return IsInput::kYes;
-  if (pipe.consumers.empty()) return pipe.pages.empty() ? IsInput::kPerhaps : IsInput::kYes;
-  return pipe.pages.empty() ? IsInput::kNo : IsInput::kPerhaps;
+  if (pipe.consumers.contains(process)) return true;
+  // A server whose parent only kept the other end, as with Python's stdin=PIPE, has no work to finish.
+  if (pipe.takers.contains(process)) return pipe.is_output;
+  return pipe.takers.empty() && pipe.consumers.empty() && !pipe.pages.empty();
 }
 
 std::uint64_t RoomInPipe(const File& file) {

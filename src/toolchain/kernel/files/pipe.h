@@ -13,9 +13,10 @@ std::string PeekAtPipe(const File& file, std::uint64_t most);
 // Unlike POLLHUP, it holds too for a pipe with a name that never had a writer.
 bool HasNoWriter(const File& file);
 std::uint64_t RoomInPipe(const File& file);
-// For one with no writer: whether it is that process's to read, or the process has merely inherited it.
-enum class IsInput : std::uint8_t { kNo, kPerhaps, kYes };
-IsInput IsInputOf(const File& file, int process);
+// The running process has been given that descriptor for the file, other than by a fork.
+void NoteRedirection(File& file, int number);
+// Whether the pipe is that process's to read, as opposed to one that it has merely inherited.
+bool IsInputOf(const File& file, int process);
 // F_GETPIPE_SZ and F_SETPIPE_SZ.
 CallResult ControlPipeSize(File& file, int request, std::uint64_t size);
 

@@ -1,6 +1,5 @@
 #include "toolchain/kernel/process/exec.h"
 
-#include "abi/withheld_file.h"
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/paths.h"
@@ -9,6 +8,7 @@
 #include "toolchain/kernel/process/futex.h"
 #include "toolchain/kernel/process/loader.h"
 #include "toolchain/kernel/process/scheduler.h"
+#include "toolchain/kernel/process/seeded_words.h"
 #include "toolchain/kernel/process/signals.h"
 #include "toolchain/kernel/process/simulators.h"
 #include "toolchain/kernel/process/turns.h"
@@ -24,7 +24,7 @@ constexpr std::size_t kNameBytes = 15;
 Result<InodePointer> FindProgram(int folder, const std::string& path, int flags = 0) {
   InodePointer file = TRY(FindInode(folder, path, flags));
   if (S_ISLNK(file->mode)) return Error(ELOOP);
-  if (file->mode == abi::kModeOfWithheldFile) FailTest(file->Path().append(abi::kIsWithheld));
+  FailIfWithheld(*file);
   if (!S_ISREG(file->mode) || !file->Allows(X_OK)) return Error(EACCES);
   return file;
 }
@@ -132,6 +132,8 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   process.program = next->program.file;
   process.program_path = std::move(other_name);
   NoteDriver();
+  NoteSeededWords(next->arguments);
+  NoteSeededWords(next->environment);
   NoteProgram(*process.program, next->arguments);
   process.interpreter = next->interpreter ? next->interpreter->file : nullptr;
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);

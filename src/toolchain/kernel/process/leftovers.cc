@@ -10,17 +10,15 @@
 namespace tine::kernel {
 namespace {
 
-// All are on the test's clock. The first ends a process that was left running, and that never waits.
+// Both are on the test's clock. The first ends a process that was left running, and that never waits.
 constexpr Nanoseconds kGrace = kSecond;
 constexpr Nanoseconds kMostTimeForCheckers = 3600 * kSecond;
-constexpr Nanoseconds kMostTimeToBeginReading = 10 * kSecond;
 
 void EndGrace(std::uint64_t /*count*/);
 
 struct EndOfTest {
   int wait_status;
   std::string cause;
-  bool has_waited_in_doubt = false;
   Nanoseconds began = Now();
   Timer grace{EndGrace};
 };
@@ -33,17 +31,13 @@ const File* FileAt(Process& process, int number) {
 
 // It reads a pipe that nobody can write to any more, as the checker of `./simulate | tee >(./check)` does. So it is
 // finishing its work, where a server or a watchdog would go on for ever. Those may merely have inherited one.
-bool HasEndedPipe(Process& process, IsInput kind) {
+bool IsChecker(Process& process) {
   for (int number = 0; number < process.descriptors.end(); ++number) {
     const File* const file = FileAt(process, number);
     if (file == nullptr || file->kind() != File::Kind::kPipe) continue;
-    if ((file->Events() & POLLHUP) != 0 && IsInputOf(*file, process.id) == kind) return true;
+    if ((file->Events() & POLLHUP) != 0 && IsInputOf(*file, process.id)) return true;
   }
   return false;
-}
-bool IsChecker(Process& process) { return HasEndedPipe(process, IsInput::kYes); }
-bool MayBeChecker(Process& process) {
-  return Now() - end_of_test->began < kMostTimeToBeginReading && HasEndedPipe(process, IsInput::kPerhaps);
 }
 
 // It is in the midst of some work, and what it would print is the test's text.
@@ -67,15 +61,13 @@ Process* FindLeft(bool (*is_such)(Process&)) {
 void EndGrace(std::uint64_t /*count*/) {
   const Process* left = FindLeft(IsChecker);
   if (left != nullptr && Now() - end_of_test->began < kMostTimeForCheckers) return;
-  // A server that has woken only because of a doubt is not at work for the test.
-  if (left == nullptr && !end_of_test->has_waited_in_doubt) left = FindLeft(IsCutOff);
+  if (left == nullptr) left = FindLeft(IsCutOff);
   if (left != nullptr && end_of_test->wait_status == 0) {
     FailTest(Text(left->name,
                   " was still at work after the command had ended, so its last words are unknown; `wait` for it, or "
                   "`kill` it"));
   }
-  end_of_test->has_waited_in_doubt = true;
-  if (left != nullptr || FindLeft(MayBeChecker) == nullptr) EndTestIfFirstProcessHas();
+  EndTestIfFirstProcessHas();
 }
 
 }  // namespace
@@ -90,8 +82,7 @@ void EndTestIfFirstProcessHas() {
 }
 
 void EndTestIfNothingIsOwed(bool can_wake) {
-  if (end_of_test == nullptr || (can_wake && (FindLeft(IsChecker) != nullptr || FindLeft(MayBeChecker) != nullptr)))
-    return;
+  if (end_of_test == nullptr || (can_wake && FindLeft(IsChecker) != nullptr)) return;
   EndTestIfFirstProcessHas();
 }
 

@@ -10,8 +10,8 @@ constexpr std::size_t kBytesAtOnce = 64 << 10;
 constexpr std::size_t kMostFiles = 64;
 
 // Icarus's, and then GHDL's. Both run on after any other error, or may.
-constexpr std::array<std::string_view, 8> kLastWords = {"FATAL: ",    "SORRY: ",   "VCD Error",  "FST Error",
-                                                        "$stop call", "$stop(",    " failure):", ":error: "};
+constexpr std::array<std::string_view, 8> kLastWords = {"FATAL: ",    "SORRY: ", "VCD Error",  "FST Error",
+                                                        "$stop call", "$stop(",  " failure):", ":error: "};
 
 }  // namespace
 
@@ -27,7 +27,8 @@ void SimulatorOutput::AddText(int stream, Buffers text) {
 }
 
 void SimulatorOutput::AddFile(const InodePointer& file) {
-  if (S_ISREG(file->mode) && files_.size() < kMostFiles && std::ranges::count(files_, file) == 0) files_.push_back(file);
+  if (S_ISREG(file->mode) && files_.size() < kMostFiles && std::ranges::count(files_, file) == 0)
+    files_.push_back(file);
 }
 
 std::optional<std::string> SimulatorOutput::LastLine() const {
