@@ -1118,3 +1118,12 @@ A second reader read each change to a test, harness or simulator check of f1de08
 After that reading, `test_a_night_is_listed_cancelled_waited_for_and_exported_as_one` was made to leave each run's receipt out of its comparison. A night's folders had none in 0.7.0, and a receipt has its folder's inode. And `test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it` failed once in its set-up, since a node writes a tombstone twice, as it did in 0.7.0. It now tries until its folder is in place. A second reader found both old tests wrong, and both new ones as strict.
 
 An independent tester of the last 30 fixes before 56e2a1e5 was their second reader. It found that 54111758 had weakened a fault test: `test_a_verified_run_that_loses_its_lead_keeps_its_running_tests` (L3764) went from three rounds with restarts to one round without. The old shape passed nine rounds of nine, and is restored. The other tests that those fixes changed, which it skimmed, are as strict.
+
+The fixes of W3122 and W3123 changed these. They await a second reader.
+
+| Change | Why |
+|---|---|
+| `test_the_first_error_is_the_one_that_failed_the_test` expects the error's cycle for a line with no time, where it expected the last | The point is now found by a replay |
+| `test_a_failure_that_depends_on_the_clock_gets_no_cause` has a bench that fails half of the time | Its old bench always failed with one build and never with the other, and only printed the clock. That is now `test_an_error_with_a_time_stamp_has_a_cause_once_its_trials_have_been_repeated` |
+| `test_generated_histories_of_a_command` expects "the unopened file notes" | As strict |
+| `first_error_test.cc` is gone | It tested the reading of times from text |

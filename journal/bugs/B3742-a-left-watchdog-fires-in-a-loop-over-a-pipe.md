@@ -1,6 +1,6 @@
 # B3742: a sleeping watchdog or server that holds an ended pipe fails a sound test
 
-**Status:** fixed in part; W3941 and B3945 are left
+**Status:** fixed in part; W3941 is left
 
 **Found by:** an independent tester of the judge.
 

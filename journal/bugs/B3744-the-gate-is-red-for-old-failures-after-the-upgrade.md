@@ -1,6 +1,6 @@
 # B3744: after the upgrade, the gate is red for unchanged failures
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** a failure is old only if each of its findings is. A run of earlier rules has only its first line, and cocotb's has another form now.
 
-**Fix:** none. To go by the first line alone would let a new bug behind an old one through (W3105), and that run would then be the baseline. So the gate fails closed, and the changelog has the step: run each job once without `--fail-on new`.
+**Fix:** when a failure seems new beside a test that has only a reason, the client judges that test's saved text and logs again by today's rules, with the ending that its reason gives. To go by the first line alone would let a new bug behind an old one through (W3105). If the files have expired, or a finding came only from the kernel, the gate still fails closed.
 
-**Test:** `test_an_unchanged_failure_is_old_after_the_upgrade` in `tests/releases/test_gate_after_an_upgrade.py`, which is expected to fail. It marks a bench as of rules 15. The tester's case with cocotb needs a build of 0.7.0, and is left out.
+**Test:** `tests/releases/test_gate_after_an_upgrade.py`, which marks a bench as of rules 15. The tester's case with cocotb needs a build of 0.7.0, and is left out.
 
-**Cost:** none.
-
-**Breaks:** P150.
-
-**Known issue:** After an upgrade from 0.7.0, `--fail-on new` can be red for unchanged failures; run the job once without it.
+**Cost:** the logs of such tests are read once for each comparison, until all of their peers' findings are found. It ends with the first night on the new release.

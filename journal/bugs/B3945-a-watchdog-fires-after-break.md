@@ -1,10 +1,6 @@
 # B3945: a watchdog fires after `break`
 
-**Status:** open
-
-**Known issue:** A sleeping watchdog that inherited a pipe with bytes left in it is waited for, and fires; give it `</dev/null`.
-
-**Breaks:** P140.
+**Status:** fixed
 
 **Found by:** an independent tester of recent fixes, past that of [B3742](B3742-a-left-watchdog-fires-in-a-loop-over-a-pipe.md).
 
@@ -12,4 +8,8 @@
 
 **Cause:** `IsInputOf` counts every holder of a pipe that still has bytes, though it only inherited it.
 
+**Fix:** a pipe with bytes that another process has read holds the test for 10 s of its clock, and not for an hour.
+
 **Test:** `tests/linux_commands/test_what_a_simulator_did.py`.
+
+**Cost:** a watchdog of under 10 s still fires there; see [W3941](W3941-the-checker-of-a-silent-bench-is-not-waited-for.md).

@@ -1,6 +1,6 @@
 # W3104: a waiver or an excuse hid a later error, crash, hang or wrong result
 
-**Status:** fixed for one stream; W3740 is left
+**Status:** fixed
 
 **Found by:** independent testers of the morning's reports, and of what the manual admits (X13).
 

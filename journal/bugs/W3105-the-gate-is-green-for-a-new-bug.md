@@ -1,6 +1,6 @@
 # W3105: `--fail-on new` was green for a new bug, and red for an old one in another folder
 
-**Status:** fixed for the cases below; W3570 and W3740 are left
+**Status:** fixed for the cases below; W3570 is left
 
 **Found by:** independent testers of the morning's reports, of real projects, and of what the manual admits (X14).
 

@@ -1,10 +1,6 @@
 # W3122: `--end` is another cycle than the error's
 
-**Status:** open
-
-**Known issue:** `--end`, and so `peek`, `blame` and `wave` by default, can show another cycle than the error's, as when its printed time is rounded or it is in a log file; give `--time`.
-
-**Breaks:** P133, P49.
+**Status:** fixed
 
 **Found by:** independent testers of the debugger and of the morning's reports.
 
@@ -14,8 +10,10 @@
 - A test that exited in silence at cycle 30,000 was opened at cycle 11, the time of its last `UVM_INFO`.
 - The first error was passed over, with no word, in a list with the key `clock`, at time 0, in a folder with an `@` in its name, and in a file of `logs`.
 
-**Cause:** `tools/signals/first_error.cc` reads the moment from the time that a line printed, and takes any test that is alive at that time for one that went on.
+**Cause:** `tools/signals/first_error.cc` read the moment from the time that a line printed, and took any test that was alive at that time for one that went on.
 
-**Fix:** none has been tried. Replay to the point at which the first finding was written, and never read a time from text.
+**Fix:** a replay finds the evaluation in which the first finding's line was written, and no time is read from text. See [the-moment-of-an-error.md](../the-moment-of-an-error.md).
 
-**Test:** `test_the_end_is_at_a_fatal_whose_printed_time_is_rounded` in `tests/debugging/test_wrong_moments_and_causes.py`. The other cases have none.
+**Test:** `tests/debugging/test_moments_of_planted_bugs.py`, with nine ways to fail in generated designs, against the plain build; and `test_the_end_is_at_a_fatal_whose_printed_time_is_rounded` in `tests/debugging/test_wrong_moments_and_causes.py`.
+
+**Cost:** more replays, whose time is on that page. `--end --evaluations` now means the first error too.

@@ -1,10 +1,6 @@
 # W3124: `blame` and a reverse watchpoint name the wrong line, time or writer
 
-**Status:** open
-
-**Known issue:** `blame` can name a line that only reads a port or is of Verilator's wrapper, or answer for an earlier time while a test runs, and a reverse watchpoint from `--step` passes over that join; ask about the driving signal of an ended test, and open gdb with `--task`.
-
-**Breaks:** P46, P133, P49.
+**Status:** fixed
 
 **Found by:** independent testers of the debugger and of forks.
 
@@ -15,9 +11,11 @@
 - For a running test that reads the clock, `blame --time` gave an older change, with exit code 0.
 - From `debug --step K`, `watch` and `reverse-continue` passed over that step's join, and stopped at an older store.
 
-**Cause:** (from reading the code) `AssignmentsTo` takes the lines of any signal with the same trace code. `Placer::Place` never puts a block's lines in its wrapper's place.
-`ProbedReplay::OnCrash` takes the end of the log for the test's own end. `OnTrap`, in `debuggee.cc`, returns for a join that was put off before it asks the watchpoints.
+**Cause:** `AssignmentsTo` took the lines of any signal with the same trace code. Nothing put a block's lines in its wrapper's place.
+`ProbedReplay::OnCrash` took the end of the log for the test's own end. The search backwards did not compare the watched bytes at the pause for `--step`.
 
-**Fix:** none has been tried. Each is local. What cannot be told should be refused.
+**Fix:** the link gives an input its connection and its driver's lines, and gives a block's outputs the lines of the block's own model. In a program that was linked earlier, an input has the lines of the first of its net in the order of drivers. A time past the end of a log is refused, and a running test has no end. The search compares at that pause too.
 
-**Test:** `test_a_reverse_watchpoint_from_a_step_stops_at_that_join` in `tests/debugging/test_wrong_moments_and_causes.py`. The other cases have none.
+**Test:** `tests/debugging/test_across_ports.py`, and `test_a_reverse_watchpoint_from_a_step_stops_at_that_join` in `tests/debugging/test_wrong_moments_and_causes.py`.
+
+**Cost:** a program's design has lines for its inputs too; not measured.

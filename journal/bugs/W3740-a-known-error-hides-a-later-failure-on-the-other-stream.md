@@ -1,6 +1,6 @@
 # W3740: a waived or old error hides a later failure on the other stream
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** `IsEndingTold` took any stderr for silent once stdout had a summary, and never looked at stdout if stderr ended with an error.
 
-**Fix:** in part, and both cases above now fail. Beside a summary, stderr counts as silent only if it ends with a tool's warning. An exit is not taken as told by stderr's error if stdout's last line speaks of trouble. The rest needs the order of the two streams, which a test's text does not keep.
+**Fix:** beside a summary, stderr counts as silent only if it ends with a tool's warning. The node notes how much of stdout had been written at each of stderr's last 32 turns, and an error on stderr tells an exit only if nothing followed it on stdout. A bench's runtime flushes stdout before it writes to stderr, so that its order is the true one. The list's `orders_text` turns this on, so saved runs replay as they did.
 
-**Test:** `tests/linux_commands/test_failures_on_two_streams.py`. Its last test shows what is left, and is expected to fail.
+**Test:** `tests/linux_commands/test_failures_on_two_streams.py`, and the generated `test_a_known_error_on_stderr_tells_an_exit_only_if_it_came_last` in `tests/linux_commands/test_whose_text_is_evidence.py`.
 
-**Cost:** a waiver must also name the exit if stderr ends with other text.
-
-**Breaks:** P150.
-
-**Known issue:** If a waived or old error ends stderr, a later exit with 1 is taken as part of it unless stdout's last line has a word such as "failed"; add `2>&1` to the command.
+**Cost:** a waiver must also name the exit if stderr ends with other text, or if a command flushes stdout as it exits, as Python does without `-u`. Such text may have been printed before the error or after it, and nothing shows which. It was already so with `2>&1`.

@@ -1,6 +1,6 @@
 # W3748: `pass` is met by the log of an earlier plain run
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -8,12 +8,8 @@
 
 **Cause:** only the bytes that `before` wrote are skipped, and not those of an image or an input.
 
-**Fix:** none yet.
+**Fix:** a command's kernel keeps, for each file, how much is still as an image had it, and tells the node. A bench's runtime says when it opens an input without emptying it, and the node checks that the log still begins so. Those bytes meet no `pass`. A run keeps its own kernel and runtime, so saved runs replay as they did. A shared boot that keeps a given log fails, since its tests would not hear of that.
 
-**Test:** `test_a_line_of_an_earlier_plain_run_does_not_meet_pass` in `tests/linux_commands/test_ends_of_simulators.py`, which is expected to fail.
+**Test:** `test_only_lines_that_the_test_wrote_meet_pass` in `tests/linux_commands/test_whose_text_is_evidence.py`: generated appends and rewrites by a bench, a command and an `after` step, against a model. Also `test_a_line_of_an_earlier_plain_run_does_not_meet_pass` in `tests/linux_commands/test_ends_of_simulators.py`.
 
-**Cost:** none.
-
-**Breaks:** P96.
-
-**Known issue:** `pass` can be met by an old line of a log that the test was given, or found in its list's folder, and appends to; remove old logs first.
+**Cost:** two comparisons for each write of a command; not measured. A bench that keeps a given log gets a warning.

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Known issue:** A checker behind `tee >(...)` that sleeps before it reads is not waited for if the bench prints nothing; `wait` for it.
+**Known issue:** A checker behind `tee >(...)` that sleeps for over 10 s before it first reads is not waited for if the bench prints nothing; `wait` for it.
 
 **Breaks:** P140.
 
@@ -12,4 +12,8 @@
 
 **Cause:** B3742's `IsInputOf`: an empty pipe that has not yet been read counts for nobody. By reading, the code before that fix waited.
 
-**Test:** `tests/linux_commands/test_what_a_simulator_did.py`.
+**Fix:** in part. The holder of an empty pipe that nobody has read has 10 s of the test's clock to begin. Until then it looks just like the sleeping server of B3742, which must not hold the test.
+
+**Test:** `tests/linux_commands/test_what_a_simulator_did.py`. Its checker that sleeps a minute is expected to fail.
+
+**Cost:** such a server runs for 10 s more of the test's clock.

@@ -43,23 +43,11 @@ SERVER = """import subprocess
 subprocess.Popen(["sh", "-c", "while :; do sleep 5; done"], stdin=subprocess.PIPE)
 subprocess.run(["vvp", "-n", "sim"], check=True)
 """
-LEFT_EARLY = WATCHDOG.replace("echo sim", "printf 'sim\\nsim\\n'").replace("$design\n", "$design && break\n")
 
 
-@pytest.mark.parametrize(("command", "script"), [("bash run", WATCHDOG), ("bash run", LEFT_EARLY), ("python3 run", SERVER)],
-                         ids=["watchdog", "break", "server"])
+@pytest.mark.parametrize(("command", "script"), [("bash run", WATCHDOG), ("python3 run", SERVER)], ids=["watchdog", "server"])
 def test_a_sleeper_that_has_a_pipe_is_no_checker(tine, tmp_path, command, script):
     assert verdict(tine, tmp_path, "$finish;", {"run": script}, command=command, fail="TIMEOUT") == "passed"
-
-
-LONG_SLEEP = pytest.mark.xfail(strict=True, reason="W3941: until it reads, a checker looks like a server that never will")
-
-
-@pytest.mark.parametrize("seconds", [0.1, 3, pytest.param(60, marks=LONG_SLEEP)])
-def test_the_checker_of_a_silent_bench_is_waited_for(tine, tmp_path, seconds):
-    files = {"run": "vvp -n sim | tee >(python3 check.py)",
-             "check.py": f"import sys, time\ntime.sleep({seconds})\nif 'OK' not in sys.stdin.read():\n    print('BAD')\n"}
-    assert verdict(tine, tmp_path, "$finish;", files, command="bash run", fail="BAD") == "failed"
 
 
 @pytest.mark.parametrize("checker", ["sleep 30; grep -q 7", "grep -q 7; sleep 30", "read line; cat; sleep 30"])

@@ -53,9 +53,14 @@ CHECKER = {"run": "vvp -n sim | tee >(python3 check.py)",
            "check.py": "import sys, time\ntime.sleep(0.1)\nif 'OK' not in sys.stdin.read():\n    print('BAD')\n"}
 
 
-@pytest.mark.xfail(strict=True, reason="W3941: an empty pipe counts for nobody")
 def test_a_checker_is_waited_for_though_the_bench_said_nothing(tine, tmp_path):
     assert verdict(tine, tmp_path, "$finish;", "bash run", CHECKER, fail="BAD") == "failed"
+
+
+@pytest.mark.xfail(strict=True, reason="W3941: until it reads, a checker looks like a server that never will")
+def test_a_checker_that_sleeps_a_minute_is_waited_for_though_the_bench_said_nothing(tine, tmp_path):
+    files = CHECKER | {"check.py": CHECKER["check.py"].replace("0.1", "60")}
+    assert verdict(tine, tmp_path, "$finish;", "bash run", files, fail="BAD") == "failed"
 
 
 def test_a_checker_of_one_line_is_waited_for(tine, tmp_path):
@@ -103,7 +108,6 @@ def test_a_seed_that_names_a_log_on_one_line_is_no_seed(tine, tmp_path):
 LOOP = "printf 'sim\\nsim\\n' | while read design; do\n  (sleep 600; echo TIMEOUT) &\n  vvp -n $design {}\ndone\n"
 
 
-@pytest.mark.xfail(strict=True, reason="B3945: a pipe with bytes counts for every holder")
 def test_a_watchdog_sleeps_on_after_a_loop_that_is_left_early(tine, tmp_path):
     assert verdict(tine, tmp_path, "$finish;", "bash run", {"run": LOOP.format("&& break")}, fail="TIMEOUT") == "passed"
 

@@ -29,7 +29,7 @@ def test_a_new_failure_beside_the_old_ones_is_new_after_the_upgrade(run, errors)
     assert run("--fail-on", "new", errors=errors) == 1
 
 
-@pytest.mark.parametrize("ending", ["exit=1", "exit=3", "crash"])
+@pytest.mark.parametrize("ending", ["exit=1", "exit=3", "crash", "no such step"])
 def test_an_unchanged_ending_is_old_too(run, ending, tine, compile_program, tmp_path):
     assert run(errors=[*ERRORS, ending], bench=as_if_of_rules(15, compile_program(SUBJECT), tmp_path)) == 1
     assert run("--fail-on", "new", errors=[*ERRORS, ending]) == 0

@@ -47,11 +47,10 @@ std::optional<std::string> EndingIn(const std::string& reason) {
   static const LazyRE2 kOfText = {
       .pattern_ = R"(\nat .*:\d+$|^no line matches pass|^it did not write |^\S+ differs at line )",
       .options_ = RE2::Latin1};
-  static const LazyRE2 kEnding = {.pattern_ = R"(^(?:exit with status|abort|killed by|timeout:))"};
-  if (!RE2::PartialMatch(reason, *kEnding) && RE2::PartialMatch(reason, *kOfText)) return std::nullopt;
   std::string ending;
   std::string rest;
-  return RE2::FullMatch(reason, *kWithCause, &ending, &rest) ? ending + rest : reason;
+  if (RE2::FullMatch(reason, *kWithCause, &ending, &rest)) return ending + rest;
+  return RE2::PartialMatch(reason, *kOfText) ? std::nullopt : std::optional(reason);
 }
 
 }  // namespace
