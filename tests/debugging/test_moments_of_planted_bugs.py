@@ -19,7 +19,7 @@ WAYS = [
     ('$error("mismatch");', {}),
     ('$error("mismatch");', {"args": ["+verilator+error+limit+9"]}),
     ('$display("UVM_ERROR /ci/soc@2/sb.sv(7) @ %0t: env [SB] mismatch", $time);', {}),
-    ('$display("%c[31m[%0d] MISMATCH", 27, cycle + 77);', {"fail": "MISMATCH"}),
+    ('$display("%c[31m[%0d] MISMATCH", 8\'d27, cycle + 77);', {"fail": "MISMATCH"}),
     ('$fdisplay(log, "[%0t] %%Error: mismatch", $time);', {"logs": ["sim.log"]}),
     ('$fdisplay(32\'h8000_0002, "%%Error: mismatch");', {}),
     ("give_up();", {}),
@@ -28,6 +28,7 @@ WAYS = [
 MAIN = """#include <cstdlib>
 #include "Vtb.h"
 extern "C" void give_up() { std::exit(3); }
+extern "C" unsigned char is_first() { static int count; return count++ == 0; }
 int main(int argc, char** argv) {
   VerilatedContext context;
   context.commandArgs(argc, argv);
@@ -70,7 +71,8 @@ class Design:
 {self.module("model", False)}
 module tb(input clk, input int turn);
   import "DPI-C" function void give_up();
-  int cycle, got, wanted, way, log, last;
+  import "DPI-C" function bit is_first();
+  int cycle, got, wanted, way, log;
   dut dut(clk, cycle, got); model model(clk, cycle, wanted);
   initial begin {self.format} log = $fopen("sim.log", "w"); void'($value$plusargs("way=%d", way)); end
   always @(posedge clk) begin
@@ -78,7 +80,7 @@ module tb(input clk, input int turn);
     if (cycle % {self.chatter} == 0) $display("UVM_INFO env.sv(7) @ %0t ns: env [RUN] going", $time);
     if (cycle == {self.cycle} + 500) $finish;
   end
-  always @({self.edge}) if ((got != wanted || {wrong}) && $c32("[]{{ static int seen; return seen++; }}()") == 0) begin
+  always @({self.edge}) if (got != wanted || {wrong}) if (is_first()) begin
     if ($test$plusargs("plain")) begin $display("failing turn %0d, cycle %0d", turn, cycle); $finish; end
     else case (way)
 {ways}

@@ -47,8 +47,10 @@ std::optional<std::string> EndingIn(const std::string& reason) {
   static const LazyRE2 kOfText = {
       .pattern_ = R"(\nat .*:\d+$|^no line matches pass|^it did not write |^\S+ differs at line )",
       .options_ = RE2::Latin1};
+  static const LazyRE2 kBelowError = {.pattern_ = R"(.*\n(.{121,}(?s:.*))\nat .*:\d+)", .options_ = RE2::Latin1};
   std::string ending;
   std::string rest;
+  if (RE2::FullMatch(reason, *kBelowError, &ending)) return ending;  // See WithSimulatorError.
   if (RE2::FullMatch(reason, *kWithCause, &ending, &rest)) return ending + rest;
   return RE2::PartialMatch(reason, *kOfText) ? std::nullopt : std::optional(reason);
 }

@@ -40,8 +40,9 @@ const StackFrame* OwnFrameOf(std::span<const StackFrame> frames) {
 bool IsStoredByRtl(const LastChange& change, const RtlModel& model) {
   const StackFrame* own = OwnFrameOf(change.store);
   if (own == nullptr) return change.is_in_evaluation;
-  const auto is_of = [file = std::filesystem::path(own->path).filename().native()](const std::string& name) {
-    return file.starts_with(name + "_");
+  const auto is_of = [&, file = std::filesystem::path(own->path).filename().native()](const std::string& name) {
+    // A bench may have a Vtb_driver.cpp. Verilator's own names have two underscores.
+    return file.starts_with(name + "_") && (file.contains("__") || own->function.contains("__"));
   };
   return is_of(model.name) || std::ranges::any_of(model.placed, is_of, &PlacedBlock::model);
 }

@@ -18,6 +18,12 @@ class WriteSearch {
     for (std::uint64_t leap = kMostStopsOfReplay; late_ == kNever; leap *= 4) {
       TRY(Scan(TRY(timeline_.StretchesThrough(early_ + leap)).back(), early_ + leap, /*stride=*/0));
     }
+    if (evaluations_at_end_ == 0) return std::nullopt;
+    // Most errors end their tests.
+    if (const std::uint64_t last = late_ - 1; evaluations_at_end_ && last > early_) {
+      TRY(Scan(TRY(timeline_.StretchesThrough(last)).back(), last, /*stride=*/1));
+      if (early_ >= last) return found_;
+    }
     TRY(SkipStretches());
     for (std::uint64_t stride = kNever; stride > 1;) {
       stride = (late_ - std::min(early_ + 1, late_)) / kMostStopsOfReplay + 1;
@@ -66,7 +72,9 @@ class WriteSearch {
       return !has_ended;
     };
     const Halt end = TRY(timeline_.Replay(from, plan));
-    if (end.is_end_of_task()) late_ = std::min(late_, end.evaluations_ended() + 1);
+    if (!end.is_end_of_task()) return {};
+    evaluations_at_end_ = end.simulation.evaluations;
+    late_ = std::min(late_, end.evaluations_ended() + 1);
     return {};
   }
 
@@ -74,6 +82,7 @@ class WriteSearch {
   const std::function<HasWritten()>& ask_;
   std::uint64_t early_ = 0;      // It had not been written as this one ended.
   std::uint64_t late_ = kNever;  // It had as this one did, or the task ended first.
+  std::optional<std::uint64_t> evaluations_at_end_;  // Once a replay has come to the task's end.
   std::optional<WriteMoment> found_;
 };
 
