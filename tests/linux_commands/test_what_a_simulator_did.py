@@ -56,6 +56,12 @@ def test_a_checker_is_waited_for_though_the_bench_said_nothing(tine, tmp_path):
     assert verdict(tine, tmp_path, "$finish;", "bash run", CHECKER, fail="BAD") == "failed"
 
 
+@pytest.mark.xfail(strict=True, reason="W3941: until it reads, a checker looks like a server that never will")
+def test_a_checker_that_sleeps_a_minute_is_waited_for_though_the_bench_said_nothing(tine, tmp_path):
+    files = CHECKER | {"check.py": CHECKER["check.py"].replace("0.1", "60")}
+    assert verdict(tine, tmp_path, "$finish;", "bash run", files, fail="BAD") == "failed"
+
+
 def test_a_checker_of_one_line_is_waited_for(tine, tmp_path):
     assert verdict(tine, tmp_path, '$display("hello"); $finish;', "bash run", CHECKER, fail="BAD") == "failed"
 
