@@ -21,7 +21,9 @@ An open bug has a test that is expected to fail. These have none, so they are no
 | `vvp -n sim \| head` passes with a late `$error`, if the text fits in the pipe or SIGPIPE is ignored | An independent tester of recent fixes | A test. 0.7.0 does it too |
 | A link to the job's own `--out` finds nothing, and the earlier files are then removed | An independent tester of recent fixes | A test. 0.7.0 does it too |
 | After a `vfork` child raises its stack limit, its parent's stack is larger too. With only `SO_RCVBUF` lowered after connecting, TCP holds 1 MB where Linux held 3.9 MB | An independent tester of recent fixes | A test, and a program to which either matters |
-| A stdin from a private file may be shared, and a cluster's own refusal may leave its night green | An independent tester of recent fixes | Neither was tried |
+| A cluster's own refusal, as for a quota, may leave its night green | An independent tester of recent fixes | It was not tried |
+| `--input-log` of a private run may give its live values to a shared one | From reading, for [S3948](bugs/S3948-private-included-and-live-files-are-shared.md) | A test |
+| In an export of one test, `stat` shows another mode for a withheld file, so a test that chooses by that may take another path to the same verdict and outputs | From reading, for [W3952](bugs/W3952-chmod-unmarks-a-withheld-file.md) | A test |
 
 ## A wait, an abort or an error
 

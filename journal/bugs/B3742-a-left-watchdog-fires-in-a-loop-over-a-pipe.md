@@ -1,6 +1,6 @@
 # B3742: a sleeping watchdog or server that holds an ended pipe fails a sound test
 
-**Status:** fixed in part; W3941 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -14,4 +14,4 @@
 
 **Cost:** one lookup in a small set for each read of a pipe; not measured.
 
-**Since:** a tester got past this fix: see [W3941](W3941-the-checker-of-a-silent-bench-is-not-waited-for.md) and [B3945](B3945-a-watchdog-fires-after-break.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3941](W3941-the-checker-of-a-silent-bench-is-not-waited-for.md) and [B3945](B3945-a-watchdog-fires-after-break.md).

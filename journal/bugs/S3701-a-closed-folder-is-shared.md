@@ -1,6 +1,6 @@
 # S3701: files in a folder of mode 700 are shared with the group, and links now pull them in
 
-**Status:** fixed in part; S3947 and S3948 are left
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -14,4 +14,4 @@
 
 **Cost:** One `stat` for each such folder and file given; not timed. A run whose list is outside a closed home, and which takes a file from it, is now private, and so is one with an input in a folder of `mktemp -d`, unless it is submitted from there.
 
-**Since:** a tester got past this fix: see [S3947](S3947-an-image-made-inside-a-closed-folder-is-shared.md) and [S3948](S3948-private-included-and-live-files-are-shared.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [S3947](S3947-an-image-made-inside-a-closed-folder-is-shared.md) and [S3948](S3948-private-included-and-live-files-are-shared.md).

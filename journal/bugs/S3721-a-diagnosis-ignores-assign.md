@@ -1,6 +1,6 @@
 # S3721: who sees a diagnosis does not follow `assign`
 
-**Status:** fixed in part; S3951 is left
+**Status:** fixed
 
 **Found by:** an independent tester of [S3202](S3202-diagnoses-and-exports-show-too-much.md)'s fix.
 
@@ -14,4 +14,4 @@
 
 **Cost:** Each batch of an `assign` reads every run's entry once. That was not timed.
 
-**Since:** a tester got past this fix: see [S3951](S3951-a-restored-diagnosis-undoes-assign.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [S3951](S3951-a-restored-diagnosis-undoes-assign.md).

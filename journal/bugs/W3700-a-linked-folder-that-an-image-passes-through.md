@@ -1,6 +1,6 @@
 # W3700: a linked folder is not packed if an image file has anything below it
 
-**Status:** fixed in part; W3946 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to commands' files and clock
 
@@ -14,4 +14,4 @@
 
 **Cost:** Such a folder is read at each submission. Images of 0.7.0 give no folder its own time, so files that were excluded from one, or are newer, are packed if a link leads to their folder.
 
-**Since:** a tester got past this fix: see [W3946](W3946-a-linked-folder-is-not-packed-after-make-clean.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3946](W3946-a-linked-folder-is-not-packed-after-make-clean.md).

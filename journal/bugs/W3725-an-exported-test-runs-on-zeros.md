@@ -1,6 +1,6 @@
 # W3725: an exported test runs on zeros, if it fails without printing what it read
 
-**Status:** fixed in part; W3952 is left
+**Status:** fixed
 
 **Found by:** an independent tester of [S3202](S3202-diagnoses-and-exports-show-too-much.md)'s fix, which caused it.
 
@@ -14,4 +14,4 @@
 
 **Cost:** A run of 0.7.0 keeps that release's kernel, which only denies the read. There a test that hides the denial too, and fails all the same, is still exported.
 
-**Since:** a tester got past this fix: see [W3952](W3952-chmod-unmarks-a-withheld-file.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3952](W3952-chmod-unmarks-a-withheld-file.md).

@@ -1,6 +1,6 @@
 # W3741: a waived or excused `$error` hides Icarus's later `$stop` or status
 
-**Status:** fixed in part; W3940 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -14,4 +14,4 @@
 
 **Cost:** a waiver of an `$error` that is followed by `$stop` must name the `$stop` too, as with Icarus 13.
 
-**Since:** a tester got past this fix: see [W3940](W3940-a-known-error-still-hides-a-later-status.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3940](W3940-a-known-error-still-hides-a-later-status.md).

@@ -1,6 +1,6 @@
 # W3743: a simulator that is killed behind a pipe passes
 
-**Status:** fixed in part; W3943 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -14,4 +14,4 @@
 
 **Cost:** a script that kills its simulator needs a `pass`, and one that closes its pipe early, as `grep -q` can, fails.
 
-**Since:** a tester got past this fix: see [W3943](W3943-timeout-of-vvp-without-n-passes.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3943](W3943-timeout-of-vvp-without-n-passes.md).

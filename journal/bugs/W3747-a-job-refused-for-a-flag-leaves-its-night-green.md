@@ -1,6 +1,6 @@
 # W3747: a job that is refused for a flag leaves its night green, and an empty retry turns it red
 
-**Status:** fixed in part; W3949 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -14,4 +14,4 @@
 
 **Cost:** none.
 
-**Since:** a tester got past this fix: see [W3949](W3949-three-refusals-leave-the-night-green.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3949](W3949-three-refusals-leave-the-night-green.md).

@@ -1,6 +1,6 @@
 # W3749: Icarus's `$stop` passes if `vvp` writes to a file of `logs`
 
-**Status:** fixed in part; W3942 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -14,4 +14,4 @@
 
 **Cost:** none.
 
-**Since:** a tester got past this fix: see [W3942](W3942-a-stop-passes-if-its-log-has-another-name.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3942](W3942-a-stop-passes-if-its-log-has-another-name.md).

@@ -1,6 +1,6 @@
 # W3750: a seed that only names `vvp`'s own log counts
 
-**Status:** fixed in part; W3944 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the judge.
 
@@ -14,4 +14,4 @@
 
 **Cost:** none.
 
-**Since:** a tester got past this fix: see [W3944](W3944-more-seeds-that-only-name-an-output.md).
+**Since:** this fix was incomplete, and a tester got past it. The present rule is in [W3944](W3944-more-seeds-that-only-name-an-output.md).

@@ -1,19 +1,15 @@
 # W3941: the checker of a silent bench is not waited for
 
-**Status:** open
-
-**Known issue:** A checker behind `tee >(...)` that sleeps for over 10 s before it first reads is not waited for if the bench prints nothing; `wait` for it.
-
-**Breaks:** P140.
+**Status:** fixed
 
 **Found by:** an independent tester of recent fixes, past that of [B3742](B3742-a-left-watchdog-fires-in-a-loop-over-a-pipe.md).
 
-**Showed:** `vvp -n sim | tee >(python3 check.py)`; the bench prints nothing, and the checker sleeps 0.1 s before it reads. Its complaint never comes, and the test passes. 0.7.0: has it, and fails the control too.
+**Showed:** `vvp -n sim | tee >(python3 check.py)`; the bench prints nothing, and the checker sleeps 0.1 s before it reads. Its complaint never comes, and the test passes. 0.7.0 has it, and fails the control too.
 
 **Cause:** B3742's `IsInputOf`: an empty pipe that has not yet been read counts for nobody. By reading, the code before that fix waited.
 
-**Fix:** in part. The holder of an empty pipe that nobody has read has 10 s of the test's clock to begin. Until then it looks just like the sleeping server of B3742, which must not hold the test.
+**Fix:** The process that a pipe was redirected to is waited for, if any output was redirected to that pipe or it was ever written; see [B3945](B3945-a-watchdog-fires-after-break.md). A server whose parent only kept the other end, as with `Popen(stdin=PIPE)`, still does not hold the test.
 
-**Test:** `tests/linux_commands/test_what_a_simulator_did.py`. Its checker that sleeps a minute is expected to fail.
+**Test:** `tests/linux_commands/test_what_a_simulator_did.py`.
 
-**Cost:** such a server runs for 10 s more of the test's clock.
+**Cost:** `true | server &` is now waited for, and fails by name, as `echo y | server &` did.

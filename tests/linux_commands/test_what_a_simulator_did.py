@@ -56,7 +56,6 @@ def test_a_checker_is_waited_for_though_the_bench_said_nothing(tine, tmp_path):
     assert verdict(tine, tmp_path, "$finish;", "bash run", CHECKER, fail="BAD") == "failed"
 
 
-@pytest.mark.xfail(strict=True, reason="W3941: until it reads, a checker looks like a server that never will")
 def test_a_checker_that_sleeps_a_minute_is_waited_for_though_the_bench_said_nothing(tine, tmp_path):
     files = CHECKER | {"check.py": CHECKER["check.py"].replace("0.1", "60")}
     assert verdict(tine, tmp_path, "$finish;", "bash run", files, fail="BAD") == "failed"
@@ -175,7 +174,7 @@ def test_seeds_pass_just_if_one_word_with_the_seed_names_no_output(tine, tmp_pat
     outputs = ["vvp -n sim @ > s_{seed}.log; cat ./s_{seed}.log", "vvp -n sim @ | tee s_{seed}.log; cat $PWD/s_{seed}.log",
                "mkdir r_{seed}; cd r_{seed}; vvp -n ../sim @", "mkdir r_{seed}; vvp -n sim @ > r_{seed}/log",
                "vvp -n sim @ > log; mv log s_{seed}.log", "LOG=s_{seed}.log; vvp -n -l $LOG sim @"]
-    failing = [command.replace("@", "") for command in outputs]
+    failing = [command.replace("@", plusarg) for command in outputs for plusarg in ("", "+sead={seed}")]
     passing = [command.replace("@", "+seed={seed}") for command in outputs]
     passing += ["sh by_name s_{seed}.log", "mkdir {seed}; cd {seed}; vvp -n ../sim +seed={seed}"]
     tests = {f"t{i}": {"command": command, "seeds": 2} for i, command in enumerate(failing + passing)}

@@ -14,7 +14,7 @@ constexpr std::size_t kMostKept = 1000;
 
 struct Seen {
   std::string seed = Text(launch().seed);
-  std::set<std::string> words;
+  std::set<std::string> words, plusargs;
   std::map<std::uint64_t, InodePointer> outputs;  // By number.
   std::set<std::string> paths;                    // Those with the seed, of the outputs and of their new folders.
 };
@@ -44,6 +44,14 @@ std::string EndOfPath(std::string_view word, std::size_t seed_at) {
   return Text(word.starts_with('/') ? "" : "/", word);
 }
 
+bool NameOnlyOutputs(const std::set<std::string>& words) {
+  Seen& seen = State();
+  for (const auto& [number, inode] : seen.outputs) AddPathsOf(*inode);
+  return std::ranges::all_of(words, [&](const std::string& word) {
+    return std::ranges::any_of(seen.paths, [&](const std::string& path) { return path.ends_with(word); });
+  });
+}
+
 }  // namespace
 
 void NoteSeededWords(std::span<const std::string> texts) {
@@ -55,8 +63,9 @@ void NoteSeededWords(std::span<const std::string> texts) {
       const std::size_t begin = text.find_last_of(kBetweenWords, at) + 1;
       const std::string_view word = text.substr(begin, text.find_first_of(kBetweenWords, at) - begin);
       // The seed alone is a value, whatever else is named so. And what is not kept counts as one.
-      const bool is_value = word == seen.seed || seen.words.size() >= kMostKept;
-      seen.words.insert(is_value ? "\n" : EndOfPath(word, at - begin));
+      const bool is_value = word == seen.seed || seen.words.size() + seen.plusargs.size() >= kMostKept;
+      const bool is_plusarg = text[text.find_last_of(" \t\n\"'", at) + 1] == '+';
+      (is_plusarg ? seen.plusargs : seen.words).insert(is_value ? "\n" : EndOfPath(word, at - begin));
     }
   }
 }
@@ -66,15 +75,13 @@ void NoteOutputOfSimulator(const InodePointer& inode) {
   if (State().outputs.emplace(inode->number, inode).second) AddPathsOf(*inode);
 }
 
+bool IsSeedOnlyInPlusargs() { return IsWatched() && NameOnlyOutputs(State().words); }
+
 std::optional<std::string> OnlyUseOfSeed() {
-  if (!IsWatched()) return std::nullopt;
-  Seen& seen = State();
-  for (const auto& [number, inode] : seen.outputs) AddPathsOf(*inode);
-  const auto names_output = [&](const std::string& word) {
-    return std::ranges::any_of(seen.paths, [&](const std::string& path) { return path.ends_with(word); });
-  };
-  if (seen.words.empty() || !std::ranges::all_of(seen.words, names_output)) return std::nullopt;
-  return std::string(BaseName(*seen.words.begin()));
+  const Seen& seen = State();
+  const std::set<std::string>& some = seen.words.empty() ? seen.plusargs : seen.words;
+  if (some.empty() || !IsSeedOnlyInPlusargs() || !NameOnlyOutputs(seen.plusargs)) return std::nullopt;
+  return std::string(BaseName(*some.begin()));
 }
 
 }  // namespace tine::kernel

@@ -10,8 +10,8 @@ constexpr std::size_t kBytesAtOnce = 64 << 10;
 constexpr std::size_t kMostFiles = 64;
 
 // Icarus's, and then GHDL's. Both run on after any other error, or may.
-constexpr std::array<std::string_view, 8> kLastWords = {"FATAL: ",    "SORRY: ", "VCD Error",  "FST Error",
-                                                        "$stop call", "$stop(",  " failure):", ":error: "};
+constexpr std::array<std::string_view, 7> kLastWords = {"FATAL: ",    "SORRY: ", "VCD Error", "FST Error",
+                                                        "$stop call", "$stop(",  ":error: "};
 
 }  // namespace
 

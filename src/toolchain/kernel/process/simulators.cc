@@ -99,7 +99,7 @@ void NoteIcarus(std::vector<std::string>& arguments) {
   Seen& seen = State();
   seen.running[ThisProcess().id] = icarus;
   seen.has_run_icarus = true;
-  if ((launch().options & abi::command::kHasSeedInPlusargs) != 0)
+  if ((launch().options & (abi::command::kHasSeedInPlusargs | abi::command::kHasSeedInWords)) != 0)
     NoteSeedOfIcarus(arguments, arguments[next], loads_module);
   if (std::ranges::any_of(arguments, [&](const std::string& word) { return seen.plusargs.contains(word); })) {
     seen.plusargs.clear();
@@ -243,7 +243,8 @@ void ReportSimulators(bool is_cut_short) {
     for (const auto& [id, simulator] : seen.running) {
       if (simulator.began_cocotb) CheckCocotbsResults(*AllProcesses()[id], *simulator.began_cocotb);
     }
-    if (!seen.unread_seed.empty() && !seen.may_have_read_seed) {
+    const bool is_in_plusargs = (launch().options & abi::command::kHasSeedInPlusargs) != 0 || IsSeedOnlyInPlusargs();
+    if (is_in_plusargs && !seen.unread_seed.empty() && !seen.may_have_read_seed) {
       Object(Text("its seed did not reach Icarus, whose design never asks for ", seen.unread_seed,
                   "; spell that plusarg as the bench does"));
     }
