@@ -1,10 +1,12 @@
 """The commands that look at a failure start at its first error, even if the test went on for long after that."""
 
+import json
 import random
 
 import pytest
 
 from harness.browser import Browser, start_dashboard
+from harness.images import shell_image
 from harness.listed import write_list
 from harness.verilated import verilate_text
 from harness.waves import read_wave
@@ -91,3 +93,53 @@ def test_the_page_opens_at_the_error_and_goes_on_past_it(tine, tmp_path):
         browser.enter("#wave .time", 900_000)
         browser.await_text("#wave", "From 0 to 900,000,")
         assert browser.complaints() == []
+
+
+COUNTER = "module tb(input clk, input int turn, output int count); always @(posedge clk) count <= count + 1; endmodule"
+# Its arguments are the turn after which it has an error, and how that is written.
+WRITES = """#include <chrono>
+#include <fstream>
+#include <iostream>
+#include "Vtb.h"
+int main(int argc, char** argv) {
+  std::ios::sync_with_stdio(false);
+  VerilatedContext context;
+  Vtb tb(&context);
+  std::ofstream log("sim.log");
+  for (tb.turn = 1; tb.turn < 9000; ++tb.turn, context.timeInc(5)) {
+    tb.clk = tb.turn & 1, tb.eval();
+    const std::string how = tb.turn > 100 ? argv[2] : "";
+    if (how == "clock" && std::chrono::steady_clock::now().time_since_epoch().count() < 0) return 2;
+    if (tb.turn % 50 == 0) std::cout << "going\\n", log << "going\\n";
+    if (how != "" && tb.turn == std::atoi(argv[1])) (how == "log" ? log : std::cout) << "[7] %Error: wrong\\n";
+    if (how == "exit" && tb.turn == std::atoi(argv[1])) return 1;
+    while (how == "hang" && tb.turn == 8000) asm volatile("");
+  }
+  return 1;
+}
+"""
+
+
+@pytest.mark.parametrize("keys", [{}, {"branch_at": 300}, {"before": "echo early; echo longer than the error is >sim.log"}], ids=str)
+def test_the_end_is_where_a_line_went_into_its_buffer(tine, tmp_path, keys):
+    draw = random.Random(2)
+    turns = {how: draw.randrange(200, 7000) for how in ("cout", "log", "clock", "exit", "hang")}
+    images = {"image": str(shell_image())} if "before" in keys else {}
+    tests = {how: {"args": [str(turn), how], **({"timeout": 1} if how == "hang" else {})} for how, turn in turns.items()}
+    listed = write_list(tmp_path, tests, logs=["sim.log"], **keys, **images)
+    run = tine.run("--tests", listed, verilate_text({"tb.sv": COUNTER, "main.cpp": WRITES})).result["run"]
+    assert {how: int(tine.check("peek", run, "--task", how, "--end", "tb.turn"), 16) for how in turns} == turns
+
+
+def test_a_bench_with_no_list_opens_at_its_error_too(tine):
+    run = tine.run(verilate_text({"tb.sv": COUNTER, "main.cpp": WRITES}), "--", "4321", "cout").result["run"]
+    assert int(tine.check("peek", run, "--task", "0", "--end", "tb.turn"), 16) == 4321
+    assert " at time 4321 " in tine.check("blame", run, "--task", "0", "--end", "--evaluations", "tb.turn")
+
+
+def test_a_bench_that_exits_in_the_middle_of_a_cycle_is_compared_only_so_far(tine, tmp_path):
+    program = verilate_text({"tb.sv": COUNTER, "main.cpp": WRITES})
+    for turn in (301, 302):
+        runs = [tine.run("--seed", 1, "--tests", write_list(tmp_path, {"t": [str(turn), how]}, clock="tb.clk"), program).result["run"]
+                for how in ("exit", "cout")]
+        assert json.loads(tine("diff", *runs, "--task", "t", "--json").stdout)["signals"] == []

@@ -74,10 +74,9 @@ def test_why_blames_no_register_if_only_a_checks_limit_changed(tine, tmp_path):
 
 def test_a_reverse_watchpoint_from_a_step_stops_at_that_join(tine, compile_program):
     run = tine.run(compile_program(STORES_BESIDE_JOINS, "-O0", "-g")).result["run"]
-    said = gdb(tine, run, 2, "print x", "watch x", "reverse-continue", "print x")
-    after, before = re.findall(r"^\$\d+ = (\d+)$", said, re.MULTILINE)
-    assert after == "4", said
-    assert before == "3", said
+    moves = ["reverse-continue", "reverse-continue", "continue", "continue", "reverse-continue"]
+    said = gdb(tine, run, 2, "print x", "watch x", *(each for move in moves for each in (move, "print x")))
+    assert re.findall(r"^\$\d+ = (\d+)$", said, re.MULTILINE) == list("432343"), said
 
 
 @pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3305: gdb leaves an inlined join by single steps, which takes hours")

@@ -334,13 +334,17 @@ Debuggee::Next Debuggee::OnTrap() {
   if (put_off_ && put_off_->return_address == 0) {
     put_off_->return_address = registers[REG_RIP];
     put_off_->stack = registers[REG_RSP];
+    hits_of_put_off_join_ = put_off_->pause.why == Why::kJoined || put_off_->pause.why == Why::kJoinedPart
+                                ? watchpoints_->Hits({})
+                                : std::set<abi::Address>();
     return PauseFor(Pause(put_off_->pause));
   }
   abi::Range stored = {};
   if (returned && last_call_.call == std::to_underlying(abi::Call::kStoreZeros)) {
     stored = TRY(subject_->memory.Read<abi::Range>(last_call_.arguments));
   }
-  const std::set<abi::Address> hits = watchpoints_->Hits(stored);
+  std::set<abi::Address> hits = watchpoints_->Hits(stored);
+  if (joined && !put_off_) hits.merge(std::exchange(hits_of_put_off_join_, {}));
   if (hits.empty() && stepping_) return PauseFor({Why::kStep});
   if (hits.empty())
     return alarm_.is_ringing() && (returned || watchpoints_->need_steps()) ? PauseFor({Why::kGlance}) : GoOn();

@@ -147,6 +147,7 @@ class Debuggee final : private Inspector {
   bool failing_ = false;    // The driver has seen the failure, and let it go ahead.
   GateCall last_call_;
   std::optional<PutOffCall> put_off_;
+  std::set<abi::Address> hits_of_put_off_join_;  // They are told of as it returns.
   Hits unreported_;
   std::optional<abi::Address> lifted_;  // A breakpoint, for one instruction.
   std::uint64_t trap_count_ = 0;

@@ -124,7 +124,7 @@ class TestErrors {
 
 Ask AskForAnyOf(std::vector<LineEnd> ends) {
   if (ends.empty()) return nullptr;
-  const HasWritten has_written = [ends = std::move(ends)](const Inspector::Subject& task) -> Result<bool> {
+  HasWritten has_written = [ends = std::move(ends)](const Inspector::Subject& task) -> Result<bool> {
     for (const LineEnd& end : ends) {
       const std::uint64_t size = std::max<std::uint64_t>(end.bytes.size(), 1);
       const std::string bytes = TRY(task.read_file(end.file, end.offset - std::min(end.offset, size), size));
@@ -132,7 +132,7 @@ Ask AskForAnyOf(std::vector<LineEnd> ends) {
     }
     return false;
   };
-  return [has_written] { return has_written; };
+  return [has_written = std::move(has_written)] { return has_written; };
 }
 
 HasWritten AskForErrorInText() {
