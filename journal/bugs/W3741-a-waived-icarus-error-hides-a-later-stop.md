@@ -1,6 +1,6 @@
 # W3741: a waived or excused `$error` hides Icarus's later `$stop` or status
 
-**Status:** fixed in part; W3940 is left
+**Status:** fixed, with W3940
 
 **Found by:** an independent tester of the judge.
 

@@ -1,6 +1,6 @@
 # W3743: a simulator that is killed behind a pipe passes
 
-**Status:** fixed in part; W3943 is left
+**Status:** fixed, with W3943
 
 **Found by:** an independent tester of the judge.
 

@@ -1,6 +1,6 @@
 # W3749: Icarus's `$stop` passes if `vvp` writes to a file of `logs`
 
-**Status:** fixed in part; W3942 is left
+**Status:** fixed, with W3942
 
 **Found by:** an independent tester of the judge.
 

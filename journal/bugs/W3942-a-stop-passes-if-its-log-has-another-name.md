@@ -1,10 +1,6 @@
 # W3942: a `$stop` passes if its log has another name
 
-**Status:** open
-
-**Known issue:** Icarus's `$stop` passes if the script ignores the status, and the text reaches one of `logs` by `-l`, `mv` or a link; give the test a `pass`.
-
-**Breaks:** P140.
+**Status:** fixed
 
 **Found by:** an independent tester of recent fixes, past that of [W3749](W3749-a-stop-passes-if-vvp-writes-to-a-judged-log.md).
 
@@ -12,4 +8,8 @@
 
 **Cause:** Evidence's constructor compares only stdout's path at the simulator's exit with the logs' names.
 
+**Fix:** the kernel remembers the files of a failed simulator's stdout and `-l` log, and objects under each name by which it delivers one of them. A copy that a script makes is not followed, so that stays the manual's way to expect a failure.
+
 **Test:** `tests/linux_commands/test_what_a_simulator_did.py`.
+
+**Cost:** none.

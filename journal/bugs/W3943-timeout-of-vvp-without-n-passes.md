@@ -1,10 +1,6 @@
 # W3943: `timeout` of `vvp` without `-n` passes
 
-**Status:** open
-
-**Known issue:** A hung bench passes under `timeout 1 vvp sim | tee log`; use `vvp -n`.
-
-**Breaks:** P140.
+**Status:** fixed
 
 **Found by:** an independent tester of recent fixes, past that of [W3743](W3743-a-killed-simulator-passes-behind-a-pipe.md).
 
@@ -12,4 +8,8 @@
 
 **Cause:** Icarus 11 without `-n` handles SIGTERM and exits with 0, as checked on the host. `CheckStatus` sees only deaths by a signal.
 
+**Fix:** a simulator that exits with 0 after it was sent SIGTERM, SIGINT or SIGHUP counts as killed by that.
+
 **Test:** `tests/linux_commands/test_what_a_simulator_did.py`.
+
+**Cost:** one comparison for each signal.

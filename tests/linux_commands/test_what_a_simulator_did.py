@@ -33,13 +33,11 @@ KNOWN = 'report "parity differs" severity error; wait for 1 ns; '
 STOP = '$display("sum is 3, not 4"); $stop; #1 $finish;'
 
 
-@pytest.mark.xfail(strict=True, reason="W3940: a known error is taken to tell of the status")
 @pytest.mark.parametrize("key", ["waive", "excuse"])
 def test_a_known_error_of_ghdl_hides_no_later_status(tine, tmp_path, key):
     assert verdict(tine, tmp_path, "", GHDL, vhdl(KNOWN + "std.env.stop(3);"), **{key: "parity"}) == "failed"
 
 
-@pytest.mark.xfail(strict=True, reason="W3940: a known error is taken to tell of the status")
 @pytest.mark.parametrize(("key", "command"), [("waive", "vvp -n sim"), ("excuse", "vvp -n sim | tee log")])
 def test_a_known_error_of_readmemh_hides_no_later_stop(tine, tmp_path, key, command):
     assert verdict(tine, tmp_path, '$readmemh("patch.hex", m); #5 $stop;', command, **{key: "patch.hex"}) == "failed"
@@ -67,7 +65,6 @@ def test_a_checker_of_one_line_is_waited_for(tine, tmp_path):
     assert verdict(tine, tmp_path, '$display("hello"); $finish;', "bash run", CHECKER, fail="BAD") == "failed"
 
 
-@pytest.mark.xfail(strict=True, reason="W3942: only stdout's path at the exit is compared")
 @pytest.mark.parametrize("command", ["vvp -n -l sim.log sim > console.txt; true", "vvp -n sim > tmp; mv tmp sim.log",
                                      "vvp -n sim > run1.txt; ln -s run1.txt sim.log"], ids=["-l", "mv", "ln"])
 def test_a_stop_fails_if_its_text_is_in_one_of_logs(tine, tmp_path, command):
@@ -81,7 +78,6 @@ def test_a_stop_fails_if_stdout_is_one_of_logs(tine, tmp_path):
 HANG = "forever #1 s = s + 1;"
 
 
-@pytest.mark.xfail(strict=True, reason="W3943: vvp handles the signal, and exits with 0")
 def test_a_hung_bench_that_timeout_ends_does_not_pass(tine, tmp_path):
     assert verdict(tine, tmp_path, HANG, "timeout 1 vvp sim | tee log") == "failed"
 
@@ -114,3 +110,9 @@ def test_a_watchdog_sleeps_on_after_a_loop_that_is_left_early(tine, tmp_path):
 
 def test_a_watchdog_sleeps_on_after_a_whole_loop(tine, tmp_path):
     assert verdict(tine, tmp_path, "$finish;", "bash run", {"run": LOOP.format("")}, fail="TIMEOUT") == "passed"
+
+
+@pytest.mark.parametrize(("severity", "flag"), [("failure", ""), ("error", "--assert-level=error"), ("error", "")])
+def test_a_known_error_of_ghdl_that_ends_it_or_is_alone_is_waived(tine, tmp_path, severity, flag):
+    command = GHDL.replace("| tee", f"{flag} | tee")
+    assert verdict(tine, tmp_path, "", command, vhdl(KNOWN.replace("error", severity)), waive="parity") == "waived"

@@ -47,23 +47,32 @@ Finding ErrorAt(const LineSearch::Seen& line, std::string_view text) {
           .end_offset = line.end_offset};
 }
 
-// Icarus runs on after any other, such as $error's.
-bool MayEndIcarus(std::string_view error) {
-  static const LazyRE2 kEnd = {
-      .pattern_ = R"(^(?:FATAL|UVM_FATAL|SORRY|(?:VCD|FST|LXT2?) Error|(?:ERROR: [^:]+|\S+):\d+: \$[a-z]))",
-      .options_ = RE2::Latin1};
-  return RE2::PartialMatch(error, *kEnd);
+// Icarus runs on after any other, such as $error's or $readmemh's.
+bool MayEndIcarus(std::string_view error, bool is_strict) {
+  static const LazyRE2 kEnd = {.pattern_ = R"(^(?:FATAL|UVM_FATAL|SORRY|(?:VCD|FST|LXT2?) Error|\S+:\d+: \$[a-z]))",
+                               .options_ = RE2::Latin1};
+  static const LazyRE2 kOfTask = {.pattern_ = R"(^ERROR: [^:]+:\d+: \$[a-z])", .options_ = RE2::Latin1};
+  static const LazyRE2 kRefusal = {.pattern_ = R"(\$\w+(?: requires | takes | does not take |'s \w+ argument ))",
+                                   .options_ = RE2::Latin1};
+  return RE2::PartialMatch(error, *kEnd) ||
+         (RE2::PartialMatch(error, *kOfTask) && (!is_strict || RE2::PartialMatch(error, *kRefusal)));
 }
 
-bool TellsStatus(std::string_view error, const Objection& objection) {
+// GHDL runs on after one of the severity `error`, unless --assert-level says otherwise. It then has another line.
+bool MayEndGhdl(std::string_view error) {
+  static const LazyRE2 kMild = {.pattern_ = R"(:@[^:]+:\([a-z ]+ error\))", .options_ = RE2::Latin1};
+  return !RE2::PartialMatch(error, *kMild);
+}
+
+bool TellsStatus(std::string_view error, const Objection& objection, bool is_strict) {
   if (!objection.subject.empty() || objection.sentence.contains(" was killed by ")) return false;
-  return !objection.sentence.starts_with("vvp ") || MayEndIcarus(error);
+  return objection.sentence.starts_with("vvp ") ? MayEndIcarus(error, is_strict) : !is_strict || MayEndGhdl(error);
 }
 
 // Before cocotb 2, its log names a test without its module.
-bool Tells(std::string_view error, const Objection& objection) {
+bool Tells(std::string_view error, const Objection& objection, bool is_strict) {
   const std::string_view subject = objection.subject;
-  if (subject.empty()) return TellsStatus(error, objection);
+  if (subject.empty()) return TellsStatus(error, objection, is_strict);
   if (const std::size_t place = error.find(subject); place != std::string_view::npos) {
     const std::string_view rest = error.substr(place + subject.size());
     if (rest.empty() || rest.front() == ' ' || rest.front() == '!') return true;
@@ -87,13 +96,16 @@ Evidence::Evidence(const JudgedPart& part)
 bool Evidence::IsExcused(std::string_view text) const { return excuse_ && RE2::PartialMatch(text, *excuse_); }
 
 void Evidence::AddError(Finding error) {
-  std::erase_if(untold_, [&](const Objection& objection) { return TellsStatus(error.text, objection); });
+  std::erase_if(untold_, [&](const Objection& objection) {
+    return TellsStatus(error.text, objection, part_.has_strict_endings);
+  });
   if (errors_.size() < kMostErrors && !IsExcused(error.text)) errors_.push_back(std::move(error));
 }
 
 void Evidence::See(const LineSearch::Seen& line) {
   if (!line.error.empty()) {
-    std::erase_if(untold_, [&](const Objection& objection) { return Tells(line.error, objection); });
+    std::erase_if(untold_,
+                  [&](const Objection& objection) { return Tells(line.error, objection, part_.has_strict_endings); });
     doubtful_.reset();
     last_error_ = line.error.substr(0, Finding::kMostTextBytes);
     return;
@@ -112,6 +124,11 @@ void Evidence::SeeSimulators(const LineSearch::Seen& line) {
                                        .options_ = RE2::Latin1};
   static const LazyRE2 kLastStop = {.pattern_ = R"((\S+:\d+: \$stop(?:\(\d\))? called at .*))",
                                     .options_ = RE2::Latin1};
+  static const LazyRE2 kEndOfGhdl = {.pattern_ = R"(^\S*(:error: (?:assertion|report) failed)$)",
+                                     .options_ = RE2::Latin1};
+  if (!last_error_.empty() && part_.has_strict_endings && !Find(line.text, ":error: ", kEndOfGhdl).empty()) {
+    std::erase_if(untold_, [&](const Objection& objection) { return TellsStatus(line.text, objection, true); });
+  }
   std::string_view text = TroubleOfIcarusIn(line.text);
   if (const std::string_view stop = Find(line.text, "-Info: ", kIgnoredStop); !stop.empty()) {
     const std::string_view place = stop.substr(0, stop.find(" Verilog $stop"));

@@ -96,7 +96,7 @@ class PartJudge {
     // A simulator that has closed its run may have been built, with warnings, by the same command.
     const bool is_err_silent = err.text.empty() || (err.is_remark && (of_out.has_summary || out.has_aborted));
     // A stream that was buffered can seem to have spoken last, so a complaint that ends either may be the cause.
-    const bool is_out_later = part_.order != nullptr && out.end_offset > part_.order->StdoutBefore(err.end_offset);
+    const bool is_out_later = part_.has_strict_endings && out.end_offset > part_.order.StdoutBefore(err.end_offset);
     const bool has_out_complained = out.end_offset > std::max(of_out.last_told, of_out.last_excused) &&
                                     (is_out_later || SpeaksOfTrouble(AsShown(out.text)));
     return (ends_with_error(err, lines_.ShownIn(kStderrLog)) && !has_out_complained) ||

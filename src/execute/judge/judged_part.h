@@ -63,7 +63,10 @@ struct JudgedPart {
   std::map<std::string, std::uint64_t> lines_before;  // By log: the text of earlier parts, which is to be put first.
   // By log: its start that `before` wrote, or that the test was given. That is no evidence.
   std::map<std::string, std::uint64_t> old_bytes;
-  const TextOrder* order = nullptr;  // Null if its list is not judged by that.
+  TextOrder order;
+  // An error then tells of an exit only if it came last of both streams, and of a simulator's status only if it is of a
+  // kind that ends that simulator. Saved runs without this must keep their verdicts.
+  bool has_strict_endings = false;
 
   std::vector<Objection> objections;
   bool has_own_evidence = false;  // Its test has a `pass` or an `expect`, whichever part is to meet that.

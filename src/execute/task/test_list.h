@@ -89,9 +89,9 @@ struct TestList {
   std::optional<CommandPlace> commands;   // If any test is one, or has steps.
   std::optional<double> seed_multiplier;  // Only so that --failed-in finds the same tests.
   std::vector<Waiver> waivers;            // From kRulesOfFindings.
-  bool orders_text = false;               // Whether the judge asks which of a test's streams spoke last.
+  bool has_strict_endings = false;        // See JudgedPart.
   TINE_FIELDS(file_sets, setups, tests, boot)
-  TINE_ADDED_FIELDS(commands, seed_multiplier, waivers, orders_text)
+  TINE_ADDED_FIELDS(commands, seed_multiplier, waivers, has_strict_endings)
 
   const std::vector<Waiver>& WaiversOf(const TestSetup& setup) const {
     return waivers.empty() ? setup.waivers : waivers;

@@ -251,7 +251,8 @@ Result<JudgedPart> TestPart::PartThatEnded(const TaskResult& result) {
                     .failure = std::move(failure),
                     .timed_out = result.test && result.test->timed_out,
                     .waivers = waivers(),
-                    .order = list_->orders_text ? &transcriber_.order_of_test() : nullptr,
+                    .order = transcriber_.order_of_test(),
+                    .has_strict_endings = list_->has_strict_endings,
                     .objections = std::move(objections),
                     .has_own_evidence = HasOwnEvidence()};
 }

@@ -76,7 +76,7 @@ Result<> ReadWaivers(const toml::table& root, std::uint32_t lines_before, ListFi
 void AddWaivers(const ListFile& file, std::uint64_t rules_version, TestList& list) {
   if (rules_version >= kRulesOfFindings) {
     list.waivers = file.waivers;
-    list.orders_text = true;
+    list.has_strict_endings = true;
     return;
   }
   for (const Waiver& waiver : file.waivers) {

@@ -80,8 +80,8 @@ class WriteSearch {
 
   TaskTimeline& timeline_;
   const std::function<HasWritten()>& ask_;
-  std::uint64_t early_ = 0;      // It had not been written as this one ended.
-  std::uint64_t late_ = kNever;  // It had as this one did, or the task ended first.
+  std::uint64_t early_ = 0;                          // It had not been written as this one ended.
+  std::uint64_t late_ = kNever;                      // It had as this one did, or the task ended first.
   std::optional<std::uint64_t> evaluations_at_end_;  // Once a replay has come to the task's end.
   std::optional<WriteMoment> found_;
 };

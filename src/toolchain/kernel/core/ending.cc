@@ -23,9 +23,10 @@ constexpr std::uint64_t kTicksToFindHang = 16 << 20;
 [[noreturn]] void SendEnd(Ending ending, std::uint32_t status, std::string_view reason) {
   const bool has_timed_out = ending == Ending::kTimedOut;
   ReportMissingFiles();
-  ReportSimulators(/*is_cut_short=*/ending != Ending::kExited || status != 0);
+  CheckSimulators(/*is_cut_short=*/ending != Ending::kExited || status != 0);
   if (!has_timed_out) PassClockOn();
   SendOutputs(/*without_mapped=*/has_timed_out);
+  SendObjections();
   const abi::command::End end = {ending,       status,
                                  tally.calls,  has_timed_out ? tally.ticks_at_last_call : tally.ticks,
                                  tally.digest, HasMetChance()};

@@ -6,6 +6,7 @@
 #include "toolchain/kernel/files/linked_folders.h"
 #include "toolchain/kernel/files/passed_names.h"
 #include "toolchain/kernel/files/paths.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
@@ -65,6 +66,7 @@ struct Sender {
     if (given > 0 && (launch().options & abi::command::kMayObject) != 0) {
       SendToNode(MessageKind::kGivenBytes, Text(BytesOf(given)));
     }
+    NoteOutputOfSimulator(file, output_name);
     SendMode(name, file);
     if (!IsStep()) return;
     if (S_ISLNK(named.mode)) return SendLinkToFile(name, named, file);

@@ -9,6 +9,7 @@
 #include "toolchain/kernel/memory/user.h"
 #include "toolchain/kernel/process/core_dump.h"
 #include "toolchain/kernel/process/scheduler.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
@@ -101,6 +102,7 @@ bool IsIgnored(const Process& process, int signal) {
 }
 
 bool SendSignal(Process& process, const siginfo_t& info, Thread* thread) {
+  NoteSignalToSimulator(process.id, info.si_signo);
   const int signal = info.si_signo;
   if (signal == 0 || process.has_ended()) return true;
   if ((kStopping & SetOf(signal)) != 0) Discard(process, SetOf(SIGCONT));

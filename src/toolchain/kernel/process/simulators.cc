@@ -24,11 +24,15 @@ struct Simulator {
   std::string name;  // Empty if it is known only for having loaded cocotb.
   bool exits_at_stop = false;
   std::optional<Nanoseconds> began_cocotb;
+  std::string log;      // Of vvp's -l.
+  int told_to_end = 0;  // By that signal, which it may handle by exiting with 0.
 };
 
 struct Seen {
   std::map<int, Simulator> running;  // By the id of its process.
   std::vector<std::string> objections;
+  // The files with the text of simulators that have failed, and the objections to those.
+  std::vector<std::pair<InodePointer, std::string>> texts_of_failed;
   bool has_started = false;
   std::set<std::string> plusargs;  // The test's own, until one of them has reached Icarus.
   bool has_run_icarus = false;
@@ -83,6 +87,9 @@ void NoteIcarus(std::vector<std::string>& arguments) {
     std::string& options = arguments[next++];
     const std::size_t with_value = options.find_first_of("lMm");
     if (with_value == options.size() - 1) ++next;
+    if (with_value != std::string::npos && options[with_value] == 'l' && next <= arguments.size()) {
+      icarus.log = with_value == options.size() - 1 ? arguments[next - 1] : options.substr(with_value + 1);
+    }
     loads_module |= with_value != std::string::npos && options[with_value] == 'm';
     if (const std::size_t quiet = options.find('n');
         quiet < with_value && (launch().options & abi::command::kSeesStops) != 0) {
@@ -131,24 +138,35 @@ std::string SubjectOfStatus(Process& process) {
   return path.contains('\n') ? ">" : Text(">", path);
 }
 
+// Its text may also be in its own log, and either file may have other names by the end.
+void ObjectToStatus(const Simulator& simulator, std::string_view subject, const std::string& sentence) {
+  Object(subject, sentence);
+  if (!subject.starts_with('>') || State().objections.size() == kMostObjections) return;
+  if (const auto slot = ThisProcess().descriptors.Find(1)) {
+    State().texts_of_failed.emplace_back((*slot)->file->inode(), sentence);
+  }
+  const Result<Entry> log = Resolve(AT_FDCWD, simulator.log, LastLink::kFollowed);
+  if (log && log->inode) State().texts_of_failed.emplace_back(log->inode, sentence);
+}
+
 void CheckStatus(const Simulator& simulator, int wait_status) {
   constexpr std::array kCrashes = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
   const std::string subject = SubjectOfStatus(ThisProcess());
   const bool is_first = ThisProcess().id == kFirstProcessId;
-  if (WIFSIGNALED(wait_status)) {
-    const int signal = WTERMSIG(wait_status);
+  if (WIFSIGNALED(wait_status) || (wait_status == 0 && simulator.told_to_end != 0)) {
+    const int signal = wait_status == 0 ? simulator.told_to_end : WTERMSIG(wait_status);
     const std::string sentence = Text(simulator.name, " was killed by ", SignalName(signal));
     // A script may kill a simulator that has served it. Then, as at $stop, a `pass` or an `expect` decides.
     const bool is_cut_short = signal == SIGPIPE || (launch().options & abi::command::kSeesStops) != 0;
     if (std::ranges::count(kCrashes, signal) > 0) {
       Object(sentence);
     } else if (is_cut_short && !is_first) {
-      Object(subject.empty() ? sentence : subject, sentence);
+      ObjectToStatus(simulator, subject.empty() ? sentence : subject, sentence);
     }
   } else if (WEXITSTATUS(wait_status) == 1 && simulator.exits_at_stop) {
-    Object(subject, "vvp ended at $stop, or at an error");
+    ObjectToStatus(simulator, subject, "vvp ended at $stop, or at an error");
   } else if (WEXITSTATUS(wait_status) != 0 && !is_first) {
-    Object(subject, Text(simulator.name, " exited with status ", WEXITSTATUS(wait_status)));
+    ObjectToStatus(simulator, subject, Text(simulator.name, " exited with status ", WEXITSTATUS(wait_status)));
   }
 }
 
@@ -177,6 +195,12 @@ void NoteLibrary(const Inode& library) {
                                       !ValueIn(*process.arguments, "+ntb_random_seed=");
 }
 
+void NoteSignalToSimulator(int process, int signal) {
+  if (signal != SIGTERM && signal != SIGINT && signal != SIGHUP) return;
+  if (const auto found = State().running.find(process); found != State().running.end())
+    found->second.told_to_end = signal;
+}
+
 void NoteEndOfSimulator(int wait_status) {
   const auto ended = State().running.extract(ThisProcess().id);
   if (!ended) return;
@@ -186,7 +210,7 @@ void NoteEndOfSimulator(int wait_status) {
   if (!simulator.name.empty()) CheckStatus(simulator, wait_status);
 }
 
-void ReportSimulators(bool is_cut_short) {
+void CheckSimulators(bool is_cut_short) {
   Seen& seen = State();
   if ((launch().options & abi::command::kMayObject) == 0) return;
   if (!is_cut_short) {
@@ -202,7 +226,18 @@ void ReportSimulators(bool is_cut_short) {
                   R"(; pass them on, as in vvp sim.vvp "$@")"));
     }
   }
-  for (const std::string& objection : seen.objections) SendToNode(MessageKind::kObjection, objection.substr(0, 4096));
+}
+
+void NoteOutputOfSimulator(const Inode& file, std::string_view name) {
+  for (const auto& [text, sentence] : State().texts_of_failed) {
+    if (text.get() == &file && !name.contains('\n')) Object(Text(">", name), sentence);
+  }
+}
+
+void SendObjections() {
+  if ((launch().options & abi::command::kMayObject) == 0) return;
+  for (const std::string& objection : State().objections)
+    SendToNode(MessageKind::kObjection, objection.substr(0, 4096));
 }
 
 bool HasRunSimulator() { return State().has_run_any; }

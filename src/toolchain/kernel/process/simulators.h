@@ -13,11 +13,17 @@ namespace tine::kernel {
 void NoteProgram(const Inode& program, std::vector<std::string>& arguments);
 // It has mapped that file as code.
 void NoteLibrary(const Inode& library);
+// That process has been sent a signal.
+void NoteSignalToSimulator(int process, int signal);
 // It is ending, and still has its files.
 void NoteEndOfSimulator(int wait_status);
 
-// Sends the node whatever speaks against a pass. If the test was cut short, its last simulators owe no results.
-void ReportSimulators(bool is_cut_short);
+// As the test ends. If it was cut short, its last simulators owe no results.
+void CheckSimulators(bool is_cut_short);
+// The file is being sent as an output of that name, by which it may be one of the test's logs.
+void NoteOutputOfSimulator(const Inode& file, std::string_view name);
+// After those: sends the node whatever speaks against a pass.
+void SendObjections();
 
 // Whether Icarus, GHDL or cocotb has. None of them takes its seed from entropy.
 bool HasRunSimulator();
