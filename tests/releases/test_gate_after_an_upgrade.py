@@ -6,6 +6,7 @@ from test_answers_about_old_programs import as_if_of_rules
 from harness.listed import SUBJECT, write_list
 
 ERRORS = ["say=%Error: tb.sv:1: parity", "say=%Error: tb.sv:2: burst"]
+NEW = "say=%Error: tb.sv:3: framing"
 
 
 @pytest.fixture
@@ -24,7 +25,7 @@ def test_an_unchanged_failure_is_old_after_the_upgrade(run):
     assert run("--fail-on", "new") == 0
 
 
-@pytest.mark.parametrize("errors", [[*ERRORS, "say=%Error: tb.sv:3: framing"], ["say=%Error: tb.sv:3: framing", *ERRORS], [*ERRORS, "exit=3"]])
+@pytest.mark.parametrize("errors", [[*ERRORS, NEW], [NEW, *ERRORS], [*ERRORS, "exit=3"]])
 def test_a_new_failure_beside_the_old_ones_is_new_after_the_upgrade(run, errors):
     assert run("--fail-on", "new", errors=errors) == 1
 
