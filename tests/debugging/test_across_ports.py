@@ -104,7 +104,8 @@ def test_nothing_is_answered_for_a_time_after_an_unended_tests_log(tine, tmp_pat
             tine.check("cancel", run, "--task", "t")
             tine.wait(run)
         late = ["--task", "t", "--time", 10**15, "tb.total"]
-        for asked in (["peek", run, *late, "--raw"], ["blame", run, *late], ["wave", run, "--task", "t", "--to", 10**15, "-o", tmp_path / "w.vcd"]):
+        wave = ["wave", run, "--task", "t", "--to", 10**15, "-o", tmp_path / "w.vcd"]
+        for asked in (["peek", run, *late, "--raw"], ["blame", run, *late], wave):
             answer = tine(*asked)
             assert answer.code == 2 and "is not known" in answer.stderr, answer
         assert json.loads(tine.check("blame", run, "--task", "t", "--time", 1000, "tb.total", "--json"))["time"] == 995

@@ -181,3 +181,9 @@ def test_seeds_pass_just_if_one_word_with_the_seed_names_no_output(tine, tmp_pat
     found = verdicts_of(tine, folder, {"sim": 'if ($value$plusargs("seed=%d", s)) s = s; ' + DRAW}, tests)
     wanted = {name: "failed" if tests[name.split("-")[0]]["command"] in failing else "passed" for name in found}
     assert found == wanted and len(found) == 2 * len(tests)
+
+
+@pytest.mark.parametrize(("severity", "flag"), [("failure", ""), ("error", "--assert-level=error"), ("error", "")])
+def test_a_known_error_of_ghdl_that_ends_it_or_is_alone_is_waived(tine, tmp_path, severity, flag):
+    command = GHDL.replace("| tee", f"{flag} | tee")
+    assert verdict(tine, tmp_path, "", command, vhdl(KNOWN.replace("error", severity)), waive="parity") == "waived"

@@ -20,7 +20,8 @@ namespace tine {
 // What is mapped, read ahead or evicted depends on the host and on earlier tasks. Nothing that the Pager returns does.
 class Pager final : private Prefetcher::Window {
  public:
-  Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
+  Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes,
+        LoopEnds& loop_ends);
   ~Pager() { sandbox_.set_audit(nullptr); }
 
   // Forgets the last task, however it ended. `workspace` is at `snapshot`. The root has no `writes`. Both must stay
@@ -75,7 +76,12 @@ class Pager final : private Prefetcher::Window {
 
   // For an InlineWindow, which changes the slots behind its back from a Seal on. Meanwhile nothing else here may be
   // called that could evict one. The first is false if there is no room; the block must not be mapped so already.
-  Result<bool> MapWithoutEvicting(BlockIndex block, bool needs_slot);
+  enum class Need : std::uint8_t {
+    kReading,
+    kSlot,     // With no page open.
+    kWriting,  // The same, unless the block is zeros: then all of it is open, as a task is likely to go on filling it.
+  };
+  Result<bool> MapWithoutEvicting(BlockIndex block, Need need);
   WritableBlocks& slots() { return writable_; }
   bool IsMapped(BlockIndex block) override { return readable_.Contains(block) || IsWritable(block); }
   bool MustShrink() const;
