@@ -22,7 +22,6 @@ class InlineResults;
 std::shared_ptr<InlineResults> MakeInlineResults();
 class LoopEnds;
 std::shared_ptr<LoopEnds> MakeLoopEnds();
-  std::function<void(std::string_view path)> on_opened = nullptr;  // See abi::command::kTraceOpens.
 
 // What a node has set up for a run. It must outlive the run's Runners.
 struct RunContext {
@@ -41,6 +40,7 @@ struct RunContext {
   std::function<std::optional<FileRef>(const TaskId&, const std::string&)> saved_output = nullptr;
   CommandDebugger* command_debugger = nullptr;  // In place of an inspector, for a command or a step.
   std::shared_ptr<LoopEnds> loop_ends = MakeLoopEnds();
+  std::function<void(std::string_view path)> on_opened = nullptr;  // See abi::command::kTraceOpens.
 };
 
 // Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its
