@@ -54,3 +54,17 @@ That is a guess from a name, but it can only fail a test, and the reason names t
 | Fail at every file that cannot be opened | Benches look for optional files as a matter of course |
 | Ask the submitter's host when the run has ended | The verdict would depend on who waits for it, and when |
 | **Keep digests of the names near the list with the job** | Chosen, as for variables. A replay has the same names |
+
+## From spellings to causes
+
+A tester got past five of the fixes above, each by another spelling of the same script. They had guessed from a command's words, or from the test's text as a whole, what the kernel can see.
+
+| Question | What was tried | What decides now |
+|---|---|---|
+| Did an error end this simulator? ([W3940](bugs/W3940-a-known-error-still-hides-a-later-status.md)) | Patterns in the judge, and then narrower ones. Neither knows which simulation printed a line, so one's `$fatal` hid the next one's `$stop` | What that process printed |
+| Is its text judged? ([W3942](bugs/W3942-a-stop-passes-if-its-log-has-another-name.md)) | Its stdout's path, and then every name of that file and of its `-l` log. Both miss a copy, and a log that the bench opens | The files that it wrote, and whether a log has its last line |
+| Was it killed? ([W3943](bugs/W3943-timeout-of-vvp-without-n-passes.md)) | Its wait status | Also the signals that it handled |
+| Did its seed reach it? ([W3944](bugs/W3944-more-seeds-that-only-name-an-output.md)) | Patterns over the command | Also the words that programs were given, beside the files that it wrote |
+| Is a sleeper a checker? ([B3945](bugs/B3945-a-watchdog-fires-after-break.md)) | Any holder of a pipe; whether the pipe has bytes; 10 s for those in doubt | Whom the pipe was redirected to |
+
+The older patterns stay in the judge, since a saved run keeps its kernel and must keep its verdict.
