@@ -12,4 +12,4 @@
 
 **Test:** `tests/linux_commands/test_what_a_simulator_did.py`.
 
-**Cost:** A waiver of any other error, after which a simulator ends with a failing status, must name that status too. COST
+**Cost:** A waiver of any other error, after which a simulator ends with a failing status, must name that status too. A bench that prints a million lines took 1.7 to 2.0 s of processor time, and 1.7 to 2.5 s before, in three runs each on a crowded host.

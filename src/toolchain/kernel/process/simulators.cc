@@ -130,7 +130,7 @@ void CheckCocotbsResults(Process& process, Nanoseconds began) {
 // See abi::command::kSubjectOfStatus. Only the judge knows which files are the test's logs.
 std::string SubjectOfStatus(const SimulatorOutput& output, bool may_be_told) {
   constexpr std::size_t kMostBytes = 3500;
-  const std::string start = {abi::command::kSubjectOfStatus, may_be_told && output.has_said_why() ? '1' : '0'};
+  std::string start = {abi::command::kSubjectOfStatus, may_be_told && output.has_said_why() ? '1' : '0'};
   const Result<Descriptors::Slot*> slot = ThisProcess().descriptors.Find(1);
   const std::optional<std::string> last_line = output.LastLine();
   if (!slot || !S_ISREG((*slot)->file->inode()->mode) || !last_line || last_line->contains('\0')) return start;
