@@ -283,6 +283,7 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
                hold ? &held_ : nullptr);
   if (held_) driver_.TakeBackIfSlow(held_);
   ReleaseEvents();
+  quick_joins_.OnForkServed(std::chrono::steady_clock::now());
   return {};
 }
 

@@ -20,6 +20,11 @@ class QuickJoins {
     return count == 1 && streak_ >= streak_needed_;
   }
 
+  // The node has done its part. That may have included waking another thread, and says nothing about the task.
+  void OnForkServed(Time now) {
+    if (forked_) forked_ = now;
+  }
+
   void OnJoin(Time now) {
     if (!forked_) return;
     const auto gap = now - *std::exchange(forked_, std::nullopt);
