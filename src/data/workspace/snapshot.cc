@@ -245,40 +245,44 @@ Result<> SnapshotTrees::Compare(const Ref& before, const Ref& after, const Repla
   if (before.hash.empty() || before == after) return {};
   const auto old_head = TRY(heads_.Load(before));
   const auto new_head = TRY(heads_.Load(after));
-  std::vector<Leaf> nodes = {{before}};
-  std::set<BlockIndex> blocks;
-  TRY(CompareUnder(old_head->tree, new_head->tree, kTopLevel, BlockIndex{0}, nodes, blocks));
-  for (const Leaf& node : nodes) TRY(visit({&node, 1}, {}));
+  TRY(visit(std::array{Leaf{before}}, {}));
+  std::set<BlockIndex> unvisited;  // Of those that differ in the heads.
   for (const auto& [block, leaf] : old_head->recent) {
     const auto other = new_head->recent.find(block);
-    if (other == new_head->recent.end() || other->second != leaf) blocks.insert(block);
+    if (other == new_head->recent.end() || other->second != leaf) unvisited.insert(block);
   }
-  for (const BlockIndex block : blocks) {
-    TRY(visit(TRY(BothLeaves(*old_head, block)), TRY(BothLeaves(*new_head, block))));
+  const auto visit_block = [&](BlockIndex block, const Leaf& was, const Leaf& is) {
+    const auto both = [&](const Leaf& in_tree, const SnapshotHead& head) {
+      const auto recent = head.recent.find(block);
+      return std::array{in_tree, recent == head.recent.end() ? Leaf() : recent->second};
+    };
+    return visit(both(was, *old_head), both(is, *new_head));
+  };
+  const auto visit_in_tree = [&](int level, BlockIndex block, const Leaf& was, const Leaf& is) {
+    if (level >= 0) return visit({&was, 1}, {});
+    unvisited.erase(block);
+    return visit_block(block, was, is);
+  };
+  TRY(CompareUnder({old_head->tree}, {new_head->tree}, kTopLevel, BlockIndex{0}, visit_in_tree));
+  for (const BlockIndex block : unvisited) {
+    const Leaf was = TRY(BranchAt(old_head->tree, block, 0));
+    TRY(visit_block(block, was, old_head->tree == new_head->tree ? was : TRY(BranchAt(new_head->tree, block, 0))));
   }
   return {};
 }
 
-Result<> SnapshotTrees::CompareUnder(const Ref& before, const Ref& after, int level, BlockIndex first,
-                                     std::vector<Leaf>& nodes, std::set<BlockIndex>& blocks) {
-  if (before.hash.empty() || before == after) return {};
-  if (level < 0) {
-    blocks.insert(blocks.end(), first);
-    return {};
-  }
-  nodes.push_back({before});
-  const std::shared_ptr<const Node> old_node = TRY(nodes_.Load(before));
-  const std::shared_ptr<const Node> new_node = TRY(nodes_.Load(after));
+Result<> SnapshotTrees::CompareUnder(const Leaf& before, const Leaf& after, int level, BlockIndex first,
+                                     const auto& visit) {
+  if (before.is_zero() || before.ref == after.ref) return {};
+  TRY(visit(level, first, before, after));
+  if (level < 0) return {};
+  const std::shared_ptr<const Node> old_node = TRY(nodes_.Load(before.ref));
+  const std::shared_ptr<const Node> new_node = TRY(nodes_.Load(after.ref));
   for (const auto& [branch, below] : old_node->branches) {
-    TRY(CompareUnder(below.ref, new_node->At(branch).ref, level - 1,
-                     first + (std::uint32_t{branch} << (kBitsPerLevel * level)), nodes, blocks));
+    const BlockIndex begin = first + (std::uint32_t{branch} << (kBitsPerLevel * level));
+    TRY(CompareUnder(below, new_node->At(branch), level - 1, begin, visit));
   }
   return {};
-}
-
-Result<std::array<Leaf, 2>> SnapshotTrees::BothLeaves(const SnapshotHead& head, BlockIndex block) {
-  const auto recent = head.recent.find(block);
-  return std::array{TRY(BranchAt(head.tree, block, 0)), recent == head.recent.end() ? Leaf() : recent->second};
 }
 
 Result<> SnapshotTrees::Walk(BlobSource& source, const Ref& snapshot, const Visitor& visit) {

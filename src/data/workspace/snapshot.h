@@ -134,10 +134,9 @@ class SnapshotTrees {
   Result<std::shared_ptr<const Node>> LoadBelow(const Node& node, const Node::Branch& branch);
   Result<std::optional<BlockIndex>> NextUnder(const Node& node, int level, BlockIndex first, BlockIndex block);
   Result<> ListUnder(const Ref& ref, int level, BlockIndex first, Range range, std::vector<BlockIndex>& blocks);
-  // Adds the nodes and blocks under `before` that differ from those under `after`.
-  Result<> CompareUnder(const Ref& before, const Ref& after, int level, BlockIndex first, std::vector<Leaf>& nodes,
-                        std::set<BlockIndex>& blocks);
-  Result<std::array<Leaf, 2>> BothLeaves(const SnapshotHead& head, BlockIndex block);
+  // Calls `visit(level, first_block, was, is)` for the nodes and blocks under `before` that differ from those under
+  // `after`. A block is at level -1.
+  Result<> CompareUnder(const Leaf& before, const Leaf& after, int level, BlockIndex first, const auto& visit);
   static Result<> WalkUnder(BlobSource& source, const Leaf& leaf, int level, const Visitor& visit);
   Result<Ref> AddToTree(const Ref& tree, const std::map<BlockIndex, Leaf>& changes, const StretchTable& stretches);
 

@@ -45,6 +45,13 @@ void Superseded::OnClosedBelow(std::uint64_t child) {
 Result<> Superseded::Add(std::uint64_t needed_below, const Ref& before, const Ref& after, std::vector<Ref>* merged) {
   std::vector<Ref> refs;
   TRY(trees_.Compare(before, after, [&](std::span<const Leaf> were, std::span<const Leaf> are) -> Result<> {
+    // Most are whole blocks, and so made from nothing else.
+    if (std::ranges::none_of(were, &Leaf::is_recipe) && std::ranges::none_of(are, &Leaf::is_recipe)) {
+      for (const Leaf& leaf : were.first(were.size() > 1 && were[0] == were[1] ? 1 : were.size())) {
+        if (!leaf.is_zero() && std::ranges::find(are, leaf) == are.end()) refs.push_back(leaf.ref);
+      }
+      return {};
+    }
     bool is_any_gone = false;
     for (const Leaf& leaf : were) {
       if (leaf.is_zero() || std::ranges::find(are, leaf) != are.end()) continue;
