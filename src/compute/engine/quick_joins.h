@@ -38,7 +38,7 @@ class QuickJoins {
   }
 
  private:
-  static constexpr std::chrono::microseconds kQuick{200};  // Another thread would hardly have started.
+  static constexpr std::chrono::microseconds kQuick{500};  // Mostly the node's own work: see journal/the-index.md.
   static constexpr std::chrono::milliseconds kCostly{5};
 
   void OnMiss() {
