@@ -1129,3 +1129,5 @@ The fixes of W3122 and W3123 changed these. They await a second reader.
 | `test_a_failure_that_depends_on_the_clock_gets_no_cause` has a bench that fails half of the time | Its old bench always failed with one build and never with the other, and only printed the clock. That is now `test_an_error_with_a_time_stamp_has_a_cause_once_its_trials_have_been_repeated` |
 | `test_generated_histories_of_a_command` expects "the unopened file notes" | As strict |
 | `first_error_test.cc` is gone | It tested the reading of times from text |
+| The walkthrough in `docs/debugging.md` asks for `tb.dut.load_data` and is answered, and its waveform has 12 signals | A scope has its outputs |
+| `test_a_reverse_watchpoint_from_a_step_stops_at_that_join` also goes forwards again | Stricter |
