@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "execute/judge/text_order.h"
 #include "execute/task/host.h"
 #include "execute/task/out_files.h"
 #include "execute/task/result.h"
@@ -20,6 +21,9 @@ class Transcriber {
 
   // Throws TaskFault when the task passes its limit, and drops all later text.
   Result<> AddOwnText(abi::Stream stream, ByteView text);
+  // Gives the task's own text after the first `seen_bytes`, of all streams together, and counts that as seen.
+  using Visitor = std::function<void(abi::Stream stream, ByteView text)>;
+  Result<> VisitOwnText(std::uint64_t& seen_bytes, const Visitor& visit) const;
   // See abi::RouteText.
   void SetRoute(abi::Stream from, Route to) { routes_.insert_or_assign(from, std::move(to)); }
   // Whether a few more MiB of text would all stay text, and be far from the limits.
@@ -33,6 +37,7 @@ class Transcriber {
   // Null if it has none of that kind.
   const Warning* FindWarning(abi::Warn::Kind kind) const;
   const std::vector<Warning>& warnings() const { return transcript_.warnings; }
+  TextOrder& order_of_test() { return order_of_test_; }
 
   // Does nothing, except in the root.
   Result<> Publish();
@@ -61,6 +66,7 @@ class Transcriber {
   const std::function<Result<>()> before_showing_;
   Transcript transcript_;
   std::map<abi::Stream, Route> routes_;
+  TextOrder order_of_test_;
   std::uint64_t own_text_bytes_ = 0;
   std::size_t own_pieces_ = 0;
   bool has_passed_limit_ = false;
@@ -71,7 +77,8 @@ class Transcriber {
   std::size_t published_names_ = 0;
   Hash text_checksum_;
   Hash steps_checksum_;
-  TINE_CHECKPOINTED((transcript_, routes_, own_text_bytes_, own_pieces_, has_passed_limit_, sealed_pieces_),
+  TINE_CHECKPOINTED((transcript_, routes_, order_of_test_, own_text_bytes_, own_pieces_, has_passed_limit_,
+                     sealed_pieces_),
                     (blobs_, host_, before_showing_, published_pieces_, published_steps_, published_warnings_,
                      published_names_, text_checksum_, steps_checksum_))
 };

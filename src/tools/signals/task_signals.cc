@@ -4,6 +4,7 @@
 
 #include "execute/dwarf/sequence.h"
 #include "execute/dwarf/value_text.h"
+#include "execute/rtl/ports.h"
 #include "tools/signals/signal_names.h"
 
 namespace tine {
@@ -39,8 +40,9 @@ const StackFrame* OwnFrameOf(std::span<const StackFrame> frames) {
 bool IsStoredByRtl(const LastChange& change, const RtlModel& model) {
   const StackFrame* own = OwnFrameOf(change.store);
   if (own == nullptr) return change.is_in_evaluation;
-  const auto is_of = [file = std::filesystem::path(own->path).filename().native()](const std::string& name) {
-    return file.starts_with(name + "_");
+  const auto is_of = [&, file = std::filesystem::path(own->path).filename().native()](const std::string& name) {
+    // A bench may have a Vtb_driver.cpp. Verilator's own names have two underscores.
+    return file.starts_with(name + "_") && (file.contains("__") || own->function.contains("__"));
   };
   return is_of(model.name) || std::ranges::any_of(model.placed, is_of, &PlacedBlock::model);
 }
@@ -232,6 +234,8 @@ Result<TaskSignals::Blamed> TaskSignals::Blame(std::string_view place, const Whe
   blamed.assignments = AssignmentsTo(model, signal);
   if (model.declared.empty() && !model.unconfirmed.value_or("").empty())
     blamed.omissions.push_back("the lines of RTL are not known: " + Printable(*model.unconfirmed));
+  if (blamed.assignments.contains(kInsideBlock))
+    blamed.omissions.emplace_back("the lines inside a hierarchical block are not known");
   if (blamed.assignments.ends_with(" more"))
     blamed.omissions.emplace_back("an earlier Tine kept only 12 lines; build the program afresh, and rerun the test");
   return blamed;

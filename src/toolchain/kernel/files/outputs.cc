@@ -6,6 +6,7 @@
 #include "toolchain/kernel/files/linked_folders.h"
 #include "toolchain/kernel/files/passed_names.h"
 #include "toolchain/kernel/files/paths.h"
+#include "toolchain/kernel/process/simulators.h"
 
 namespace tine::kernel {
 namespace {
@@ -61,6 +62,11 @@ struct Sender {
   void SendFile(const std::string& name, const std::string& output_name, const Inode& named, Inode& file) {
     const abi::command::Output output = {file.contents.OwnOffset(), file.contents.size()};
     SendToNode(MessageKind::kOutput, Text(BytesOf(output), output_name));
+    const std::uint64_t given = file.contents.given_end();
+    if (given > 0 && (launch().options & abi::command::kMayObject) != 0) {
+      SendToNode(MessageKind::kGivenBytes, Text(BytesOf(given)));
+    }
+    NoteOutputOfSimulator(file, output_name);
     SendMode(name, file);
     if (!IsStep()) return;
     if (S_ISLNK(named.mode)) return SendLinkToFile(name, named, file);
