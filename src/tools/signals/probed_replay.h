@@ -15,9 +15,11 @@ struct Halt {
     kMissed,
     kEnd,
     kNear,
-    kStore,    // To a place that `on_halt` has had the Tracer watch.
-    kExit,     // It has called exit(0), or returned. No exit handler has run.
-    kFailure,  // Or any other status.
+    kFlushed,   // See probe::Orders::flush_evaluation.
+    kStore,     // To a place that `on_halt` has had the Tracer watch.
+    kEndOfLog,  // It had not ended in the run, and asks for more than was logged.
+    kExit,      // It has called exit(0), or returned. No exit handler has run.
+    kFailure,   // Or any other status.
   };
   Why why = Why::kStart;
   abi::Simulation simulation;
@@ -28,13 +30,18 @@ struct Halt {
 
   // As an evaluation begins: whether no earlier one can have had a later time than `highest_time`.
   bool knows_highest_time() const { return highest_time != probe::kNever && highest_time != 0 && highest_time >= time; }
-  bool is_end_of_task() const { return why >= Why::kExit; }
+  bool is_end_of_task() const { return why >= Why::kEndOfLog; }
   // Of the last evaluation, whether or not that has ended.
   std::uint64_t last_time() const { return simulation.is_evaluating != 0 ? time : ended_time.value_or(time); }
   // kBadInput if the task has ended, and never advanced its time.
   Result<> CheckHasTime() const;
   std::uint64_t evaluations_ended() const { return simulation.evaluations - (simulation.is_evaluating != 0 ? 1 : 0); }
 };
+
+// For a question about what came after a halt at kEndOfLog.
+std::unexpected<Error> FailAsLogEnds(const Halt& halt);
+// kBadInput if the time is still 0 after more than a few evaluations.
+Result<> CheckTimeHasMoved(std::uint64_t time, std::uint64_t evaluations);
 
 // A replay that stands still.
 struct HaltedTask : Halt {
@@ -55,6 +62,8 @@ struct ReplayPlan {
   bool samples_any_failure = false;  // An end within an evaluation is always sampled.
   std::function<Result<>(std::span<const std::uint64_t> log)> on_log;
   std::function<Result<>(const HaltedTask& task)> on_halt;  // At each, and the last.
+  // After each flush. Returns whether that is the last halt.
+  std::function<Result<bool>(const Halt& halt, const Inspector::Subject& task)> on_flushed;
   bool takes_checkpoints = true;
   bool needs_rising_time = false;
 };
