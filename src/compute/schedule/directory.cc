@@ -18,7 +18,9 @@ constexpr std::uint32_t kAskedBeforeTellingAll = 4;
 
 void Directory::OnWant(NodeId from, const Want& want) {
   const Ref& ref = want.ref;
-  if (link_.options().has_blob(link_.run(), ref.hash)) {
+  // The slow holder may be this very node.
+  const bool is_about_self = want.lag > Duration() && want.failed && want.failed->node == link_.self();
+  if (!is_about_self && link_.options().has_blob(link_.run(), ref.hash)) {
     return from == link_.self() ? OnStored(ref.hash) : spread_.Give(from, want);
   }
   if (want.as_peer || ref.origin.empty()) {
@@ -155,6 +157,8 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
     // use.
     const bool is_for_answer = from == link_.self() && child.depth() == 1 && !tasks_.forks().IsOpen(TaskId::Root());
     is_for_answer&& remade_elsewhere_.insert(child).second ? tasks_.RemakeAnywhere(*done) : tasks_.Remake(*done, from);
+    const Forks::Loan* stand_in = want.lag > Duration() ? tasks_.forks().FindLoan(child) : nullptr;
+    if (stand_in != nullptr) return HintFor(want, Kind::kLocated, {child, stand_in->node});
   }
   return HintFor(want, Kind::kWait);
 }

@@ -27,10 +27,11 @@ struct Outcome {
 };
 
 // Children make a blob each, in so many milliseconds, and others then read them.
-Outcome MakeAndRead(std::uint32_t making_ms, Duration time_per_blob, Level level = kLevelOfFindings) {
+Outcome MakeAndRead(std::uint32_t making_ms, Duration time_per_blob, Level level = kLevelOfFindings,
+                    NodeId slow = kSlow) {
   constexpr std::uint32_t kMakers = 600;
   Simulation cluster(1, 6, 2);
-  cluster.SetTimePerBlobSent(kSlow, time_per_blob);
+  cluster.SetTimePerBlobSent(slow, time_per_blob);
   const ModelProgram program = [=](const TaskId& task) -> Script {
     if (task.is_root()) return {{Op::kFork, kMakers}, {Op::kJoin}, {Op::kFork, 300}, {Op::kJoin}};
     if (task.number() < kMakers) return {{Op::kCompute, making_ms}, {Op::kWrite}};
@@ -49,6 +50,13 @@ TEST(SlowHolders, CheapDataIsMadeAgainRatherThanWaitedFor) {
   const Outcome remade = MakeAndRead(20, 100ms);
   EXPECT_GT(remade.remade, waited.remade);
   EXPECT_LT(remade.took, waited.took * 2 / 3);
+}
+
+TEST(SlowHolders, EvenIfTheHolderIsTheLead) {
+  const Outcome waited = MakeAndRead(20, 100ms, kLevelOfCommands, kLead);
+  const Outcome remade = MakeAndRead(20, 100ms, kLevelOfFindings, kLead);
+  EXPECT_GT(remade.remade, waited.remade + 10);
+  EXPECT_LT(remade.took, waited.took);
 }
 
 TEST(SlowHolders, DearDataIsWaitedFor) {
