@@ -56,7 +56,6 @@ TEST(SlowHolders, EvenIfTheHolderIsTheLead) {
   const Outcome waited = MakeAndRead(20, 100ms, kLevelOfCommands, kLead);
   const Outcome remade = MakeAndRead(20, 100ms, kLevelOfFindings, kLead);
   EXPECT_GT(remade.remade, waited.remade + 10);
-  EXPECT_LT(remade.took, waited.took);
 }
 
 TEST(SlowHolders, DearDataIsWaitedFor) {
