@@ -430,6 +430,8 @@ void RunCache::KeepEvenIfFull(const Hash& hash) { state_->expendable.Erase(hash)
 
 std::uint32_t RunCache::spill_faults() const { return state_->shelf->spill->faults(); }
 
+bool RunCache::has_spilled() const { return !state_->shelf->spill->empty(); }
+
 bool RunCache::IsCramped() const { return state_->shelf->spill->IsCramped(); }
 
 std::uint64_t RunCache::fresh_bytes() const { return state_->shelf->arena->fresh_bytes(); }

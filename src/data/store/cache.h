@@ -101,6 +101,7 @@ class RunCache : public BlobSink {
   // As Retire, for those that were not made here.
   void RetireCopies(std::span<const Hash> hashes);
 
+  bool has_spilled() const;
   // Whether its spill file takes more than a third of what that disk has left.
   bool IsCramped() const;
   // See SpillFile::CheckRoom.

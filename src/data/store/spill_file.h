@@ -20,6 +20,7 @@ class SpillFile {
   // been added so far in doubt.
   void NoteDamage(std::uint64_t offset);
   bool IsInDoubt(std::uint64_t offset) const { return offset < doubted_end_; }
+  bool empty() const { return size_bytes_ == 0; }
   std::uint32_t faults() const { return faults_; }
   // Gives the space back to the disk.
   void Remove(std::uint64_t offset, std::uint64_t size_bytes);

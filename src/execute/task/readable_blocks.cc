@@ -20,6 +20,9 @@ constexpr int kFewestPinnedAround = 8;
 // Tasks that read at random return to a group long before they return to a block. Reads in order count against that.
 constexpr int kScatterPerReturn = 4;
 constexpr int kScatterOfRandomReads = 16 * kScatterPerReturn;
+// A few blocks, such as those of the globals, come back even among data that is read once.
+constexpr int kSampledPerReturnOfTable = 8;
+constexpr int kMostSampled = 64;
 // What the kernel keeps.
 constexpr std::uint64_t kPageTableBytes = 4096;
 constexpr std::uint64_t kMappingBytes = 256;
@@ -87,6 +90,8 @@ bool ReadableBlocks::HasRoom() const {
   return blocks_ < own_blocks_ + passing_.size() || (came_back_ && budget_.MayPinMore());
 }
 
+bool ReadableBlocks::IsStreaming() const { return sampled_ > (returned_ + 1) * kSampledPerReturnOfTable; }
+
 std::uint32_t ReadableBlocks::MakeRoom() {
   LimitMappings();
   if (!loan_ && is_beyond_own()) {
@@ -95,7 +100,14 @@ std::uint32_t ReadableBlocks::MakeRoom() {
       sandbox_.Interrupt();
     });
   }
-  adds_pass_ = !HasRoom();
+  const bool keeps_little = IsStreaming() && cache_.has_spilled();
+  if (keeps_little && blocks_ > 2 * most_passing_) {
+    while (blocks_ > most_passing_ / 2) {
+      const auto group = TurnHand();
+      Evict(group, group->second.members);
+    }
+  }
+  adds_pass_ = keeps_little || !HasRoom();
   if (!adds_pass_) return kGroupBlocks;
   const std::uint32_t most = budget_.pressure() > MemoryBudget::Pressure::kCrowded ? kFewestBlocks : most_passing_;
   const std::uint32_t at_once = std::min(most / 4, kGroupBlocks);
@@ -112,6 +124,10 @@ void ReadableBlocks::Add(BlockIndex block, Frame frame) {
     scatter_ = std::min(scatter_ + kScatterPerReturn, kScatterOfRandomReads);
   }
   came_back_ |= evicted_groups_.contains(block) || scatter_ == kScatterOfRandomReads;
+  if (MemberOf(block) == 0) {
+    returned_ += evicted_groups_.contains(block) ? 1 : 0;
+    if (++sampled_ == kMostSampled) std::tie(sampled_, returned_) = std::pair(sampled_ / 2, returned_ / 2);
+  }
   Map(group, MemberOf(block), std::move(frame));
   SetMembers(group, group->second.members | BitOf(block));
   if (adds_pass_) passing_.push_back(block);

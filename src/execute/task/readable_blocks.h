@@ -16,7 +16,8 @@ namespace tine {
 //
 // Memory bounds it. It can always have its share, and if tasks come back to what it had to let go, all that the node
 // can pin. Beyond that, blocks only *pass*: they go again soon, so that the rest can stay. If the node runs
-// short, it interrupts the task and takes everything back.
+// short, it interrupts the task and takes everything back. Once its run has had to spill, it keeps only what tasks come
+// back to: the rest would push as much again to the disk. See journal/spilling.md.
 //
 // So does the host's limit on mappings. Neighbouring frames share one. Once that is not enough, each *group* of blocks
 // is gathered into one slab.
@@ -92,6 +93,8 @@ class ReadableBlocks {
   using Groups = std::map<BlockIndex, Group>;
 
   bool HasRoom() const;
+  // Whether hardly any of the latest blocks had been here before.
+  bool IsStreaming() const;
   void Map(Groups::iterator group, std::uint32_t member, Frame frame);
   void Unmap(Groups::iterator group, Members members);
   // The only way to change a group's members. It erases one that has none left.
@@ -120,6 +123,8 @@ class ReadableBlocks {
   std::optional<MemoryBudget::Loan> loan_;  // While it is beyond its share.
   BlockIndex hand_{};
   std::set<BlockIndex> evicted_groups_;  // Those whose first block was evicted, as a sample.
+  int sampled_ = 0;                      // Of such blocks, lately: how many were added,
+  int returned_ = 0;                     // and how many of those had been evicted.
   int scatter_ = 0;
   bool came_back_ = false;  // Or surely will.
   bool ran_out_of_mappings_ = false;
