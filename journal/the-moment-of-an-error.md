@@ -17,13 +17,16 @@ Only the chosen option was built. The others were dropped on these arguments.
 A flush changes the task, so such a replay takes no more checkpoints, and is used only to learn an evaluation's number. The search leaps ahead by factors of four, with replays that end at their one flush and so leave checkpoints.
 It then tries the task's last evaluation, since most errors end their tests, and otherwise closes in with 1,024 flushes a replay.
 
-Processor seconds of `peek --end`, for a small design with no saved checkpoints. Each is the median of three runs, taken in turns on a host with a load of 70.
+If Verilator's own `$stop` and `Aborting...` follow the error, for the same line of RTL, that statement ended the test, and nothing is searched. Without this, a `$fatal` after 0.8 s took 2.8 s.
+
+Processor seconds of `peek --end`, for a small design. Each is the median of three runs, taken in turns on a host with a load of 60 to 70. A run's checkpoints serve only the build that made them.
 
 | The error | 0.7.0 | Now |
 |---|---|---|
-| A `$fatal` after 19 million cycles, which take 0.8 s | 0.8 | 2.8 |
-| At cycle 9 million of 20 | 1.2 | 1.9 |
-| At cycle 500 of 20 million | 0.04 | 0.06 |
+| A `$fatal` after 17 s, with the run's checkpoints | 0.7 | 0.04 |
+| A line after 16 s of 17, likewise | 1.5 | 1.4 |
+| A line after 0.4 s of 0.8, with none | 1.2 | 1.9 |
+| A line at cycle 500 of 20 million | 0.04 | 0.06 |
 
 ## Comparing at a test's last time
 

@@ -16,4 +16,4 @@
 
 **Test:** `tests/debugging/test_moments_of_planted_bugs.py`, with nine ways to fail in generated designs, against the plain build; and `test_the_end_is_at_a_fatal_whose_printed_time_is_rounded` in `tests/debugging/test_wrong_moments_and_causes.py`.
 
-**Cost:** more replays, whose time is on that page. `--end --evaluations` now means the first error too.
+**Cost:** up to 1.6 times the processor time for a test that went on and has no checkpoints; that page has the figures. `--end --evaluations` now means the first error too.

@@ -24,6 +24,22 @@ struct LineEnd {
   std::string bytes;  // Those that come just before. With none, it is enough that the file is so long.
 };
 
+constexpr std::uint64_t kMostBytesBeforeStop = 4096;
+
+// Whether the very statement that printed an error ended the task, as at $fatal. That spares the search, and so lets a
+// command start from the checkpoint that was taken there. `rest` is all of stdout from that error on.
+bool HasStoppedAtOnce(std::string_view rest) {
+  static const LazyRE2 kStop = {.pattern_ = R"(%Error: (?:\S*/)?(\S+:\d+): Verilog \$stop\nAborting\.\.\.\n$)",
+                                .options_ = RE2::Latin1};
+  static const LazyRE2 kAssertion = {.pattern_ = R"(^%(?:Error|Fatal): (?:\S*/)?(\S+:\d+): Assertion failed in )",
+                                     .options_ = RE2::Latin1};
+  std::string place;
+  std::string place_of_stop;
+  if (RE2::FullMatch(rest, *kStop, &place_of_stop)) return true;
+  return RE2::PartialMatch(rest, *kStop, &place_of_stop) && RE2::PartialMatch(rest, *kAssertion, &place) &&
+         place == place_of_stop && rest.find(": Assertion failed in ") == rest.rfind(": Assertion failed in ");
+}
+
 class TestErrors {
  public:
   TestErrors(SavedRun& saved, const TestList& list, std::uint32_t number)
@@ -50,6 +66,7 @@ class TestErrors {
       if (end > 0) firsts[kStdoutLog] = end;
       if (end == 0) doubt = "its simulator counted errors that have no line in its text or logs";
     }
+    if (firsts.contains(kStdoutLog) && TRY(IsFatal(firsts.at(kStdoutLog)))) firsts.erase(kStdoutLog);
     std::vector<LineEnd> ends;
     ends.reserve(firsts.size());
     for (const auto& [file, end_offset] : firsts) ends.push_back(TRY(WhileRunning(file, end_offset - 1)));
@@ -61,6 +78,27 @@ class TestErrors {
     const auto& files = saved_.manifest().record.files;
     const auto file = files.find(output);
     return file == files.end() ? nullptr : &file->second;
+  }
+
+  // How much of that saved file is its text.
+  Result<std::uint64_t> TextOfBefore(const std::string& log) const {
+    const FileRef* const record = Saved(NameOfBeforeRecord(name_));
+    if (record == nullptr || (log != kStdoutLog && log != kStderrLog)) return 0;
+    const StepRecord before = TRY(DecodeStepRecord(TRY(saved_.Read(*record))));
+    return (log == kStdoutLog ? before.stdout_text : before.stderr_text).size;
+  }
+
+  // For the line of stdout that ends there.
+  Result<bool> IsFatal(std::uint64_t end_offset) const {
+    const FileRef* const file = Saved(name_ + "/" + kStdoutLog);
+    const std::uint64_t end = end_offset + TRY(TextOfBefore(kStdoutLog));
+    if (file == nullptr || end > file->size || file->size - end > kMostBytesBeforeStop) return false;
+    const std::uint64_t begin = end - std::min(end, kMostBytesBeforeStop);
+    const Bytes bytes = TRY(FileReader(saved_, *file).ReadRange(begin, file->size - begin, /*chunks_ahead=*/0));
+    const std::string_view text = AsText(bytes);
+    const std::string_view until_end = text.substr(0, end - begin - 1);
+    const std::string_view error = SimulatorErrorWithin(until_end.substr(until_end.rfind('\n') + 1));
+    return !error.empty() && HasStoppedAtOnce({error.begin(), text.end()});
   }
 
   // Earlier rules kept only the reason, which ends with the place of its line.
@@ -81,11 +119,7 @@ class TestErrors {
                                    const std::function<bool(const LineSearch::Seen&)>& is_it) const {
     const FileRef* const file = Saved(name_ + "/" + log);
     if (file == nullptr) return 0;
-    std::uint64_t of_before = 0;
-    if (const FileRef* const record = Saved(NameOfBeforeRecord(name_))) {
-      const StepRecord before = TRY(DecodeStepRecord(TRY(saved_.Read(*record))));
-      of_before = log == kStdoutLog ? before.stdout_text.size : log == kStderrLog ? before.stderr_text.size : 0;
-    }
+    const std::uint64_t of_before = TRY(TextOfBefore(log));
     std::uint64_t end = 0;
     LineSearch search(std::nullopt, std::nullopt);
     search.TellEachLine([&](const LineSearch::Seen& line) {
@@ -144,7 +178,7 @@ HasWritten AskForErrorInText() {
 }
 
 // For a task that is no test of a list.
-Result<bool> MayHaveFailedByError(SavedRun& saved, const TaskId& task) {
+Result<bool> MayHaveErrorBeforeItsEnd(SavedRun& saved, const TaskId& task) {
   const RunRecord& record = saved.manifest().record;
   bool has_failed = task.is_root() && record.status == RunStatus::kFailed;
   if (const std::optional<StepNumber> step = saved.StepOf(task)) {
@@ -154,20 +188,25 @@ Result<bool> MayHaveFailedByError(SavedRun& saved, const TaskId& task) {
   }
   // In a list, the text of such a task is not kept by itself.
   if (!has_failed || saved.manifest().spec.job.tests) return has_failed;
-  SimulatorErrorFinder finder;
+  std::string rest;  // From its first error on.
+  SimulatorErrorFinder finder([&](std::string_view line) {
+    const std::string_view kept = rest.empty() ? SimulatorErrorWithin(line) : line;
+    if (!kept.empty()) rest.append(kept).push_back('\n');
+    return rest.size() > kMostBytesBeforeStop ? line : std::string_view();
+  });
   const auto add = [&](const TaskId& writer, abi::Stream stream, ByteView text) -> Result<> {
     if (writer.Name() == task.Name()) finder.Add(stream, AsText(text));
     return finder.is_decided() ? Fail(ErrorKind::kCancelled, "that is enough") : Result<>();
   };
   if (const Result<> read = ReadTextOfTask(saved.manifest(), saved, task, add); !finder.is_decided()) TRY(read);
-  return finder.is_decided();
+  return !rest.empty() && !HasStoppedAtOnce(rest);
 }
 
 // Null if there is no line to look for.
 Result<Ask> AskForFirstError(SavedRun& saved, const TaskId& task, std::string& doubt) {
   const Manifest& manifest = saved.manifest();
   if (!manifest.spec.job.tests || task.depth() != 1) {
-    return TRY(MayHaveFailedByError(saved, task)) ? Ask(AskForErrorInText) : nullptr;
+    return TRY(MayHaveErrorBeforeItsEnd(saved, task)) ? Ask(AskForErrorInText) : nullptr;
   }
   const TestList list = TRY(ReadTestList(manifest.spec.job, saved));
   if (task.number() >= list.tests.size()) return nullptr;
