@@ -20,6 +20,11 @@ class QuickJoins {
     return count == 1 && streak_ >= streak_needed_;
   }
 
+  // The node has done its part. That may have included waking another thread, and says nothing about the task.
+  void OnForkServed(Time now) {
+    if (forked_) forked_ = now;
+  }
+
   void OnJoin(Time now) {
     if (!forked_) return;
     const auto gap = now - *std::exchange(forked_, std::nullopt);
@@ -33,7 +38,7 @@ class QuickJoins {
   }
 
  private:
-  static constexpr std::chrono::microseconds kQuick{200};  // Another thread would hardly have started.
+  static constexpr std::chrono::microseconds kQuick{500};  // Mostly the node's own work: see journal/the-index.md.
   static constexpr std::chrono::milliseconds kCostly{5};
 
   void OnMiss() {

@@ -64,8 +64,8 @@ struct JudgedPart {
   // By log: its start that `before` wrote, or that the test was given. That is no evidence.
   std::map<std::string, std::uint64_t> old_bytes;
   TextOrder order;
-  // An error then tells of an exit only if it came last of both streams, and of a simulator's status only if it is of a
-  // kind that ends that simulator. Saved runs without this must keep their verdicts.
+  // An error then tells of an exit only if it came last of both streams.
+  // Saved runs without this must keep their verdicts.
   bool has_strict_endings = false;
 
   std::vector<Objection> objections;
