@@ -103,8 +103,10 @@ Result<CommandSpec> CommandAttempt::Describe() {
   if (test_.rules_version() >= kRulesOfFindings) {
     spec.options |= abi::command::kMayObject;
     if (step_ == nullptr && HasSeedOnlyInPlusargs(test_)) spec.options |= abi::command::kHasSeedInPlusargs;
+    if (step_ == nullptr && HasSeedOnlyInWords(test_)) spec.options |= abi::command::kHasSeedInWords;
     if (!test_.HasOwnEvidence() && !test_.Excuses("vvp ended at $stop")) spec.options |= abi::command::kSeesStops;
   }
+  if (context_.on_opened) spec.options |= abi::command::kTraceOpens;
   spec.debugger = debugger();
   TRY(AddImages(spec));
   return spec;
@@ -242,6 +244,8 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
   for (const auto& [subject, sentence] : outcome.objections) {
     objections.push_back({subject.starts_with(in_folder) ? ">" + subject.substr(in_folder.size()) : subject, sentence});
   }
+  given_bytes_ = outcome.given_bytes;
+  if (step_ == nullptr) test_.set_given_bytes(given_bytes_);
   test_.set_objections(std::move(objections));
   TRY(test_.Conclude(result, blobs_));
   AddOutputModes(outcome.modes, test_.name(), blobs_.task(), result);
