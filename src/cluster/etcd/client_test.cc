@@ -1,6 +1,7 @@
 #include "cluster/etcd/client.h"
 
 #include <future>
+#include <random>
 
 #include "cluster/etcd/gateway.h"
 #include "cluster/etcd/gateway_json.h"
@@ -76,6 +77,41 @@ TEST(Client, OneOfAThousandBacksOffWhileNoMemberAnswers) {
   int dials = 0;
   for (const Deadline end = After(std::chrono::seconds(1)); !Passed(end); ++dials) EXPECT_FALSE(gateway.Open({}));
   EXPECT_LT(dials, 20);
+}
+
+TEST(Client, TheWatchOfOneOfAThousandTakesEventsTogetherAndStaysWithAMemberThatIsPassedOver) {
+  TestEtcd etcd(3);
+  etcd.StartAll();
+  Client client(etcd.addresses(), etcd.ClientCredentials(), kTestPatience, /*nodes=*/1000);
+  PutSurely(client, "k", "");
+  Mirror mirror(client, "k");
+  Mirror::Keys expected = {{"k", ""}};
+  ASSERT_TRUE(mirror.Becomes(expected));
+  std::minstd_rand random(etcd.addresses().size());
+  for (int step = 0; step < 100; ++step) {
+    const std::string key = fmt::format("k{}", random() % 8);
+    if (random() % 3 == 0) {
+      expected.erase(key);
+      ASSERT_TRUE(Eventually([&] { return client.Commit({.then = {Delete{key}}}).has_value(); }));
+    } else {
+      PutSurely(client, key, expected[key] = std::to_string(step));
+    }
+    if (step % 10 == 9) client.TryLast({etcd.addresses()[step % 3].node});
+  }
+  EXPECT_TRUE(mirror.Becomes(expected));
+  EXPECT_LE(mirror.resets(), 3);  // An election ends a stream too.
+}
+
+TEST(Client, MembersThatStayKeepTheirOrder) {
+  const TestEtcd etcd(5);
+  const std::vector<MemberAddress>& all = etcd.addresses();
+  Gateway gateway({all.begin(), all.end() - 1}, 0, etcd.ClientCredentials());
+  gateway.TryLast({all[0].node});
+  std::vector<NodeId> expected = gateway.members();
+  std::erase(expected, all[1].node);
+  expected.push_back(all[4].node);
+  gateway.SetMembers({all[0], all[4], all[2], all[3]}, 0);
+  EXPECT_EQ(gateway.members(), expected);
 }
 
 TEST(Client, EtcdAdmitsNoUserOnEitherPort) {

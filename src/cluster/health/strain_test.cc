@@ -129,7 +129,7 @@ TEST(WaitToReport, LetsOnlyAFewOfAnyNumberSpeakAtOnce) {
         std::vector<Duration> waits(waiting);
         for (std::uint32_t id = 0; id < waiting; ++id) waits[id] = WaitToReport(NodeId{id}, draw, kNodes, round_trip);
         const auto [first, last] = std::ranges::minmax(waits);
-        EXPECT_LE(last, std::max<Duration>(4s, 16 * round_trip));
+        EXPECT_LE(last, std::max<Duration>(8s, 32 * round_trip));
         spoken += std::ranges::count_if(waits, [&](Duration wait) { return wait <= first + round_trip; });
       }
       EXPECT_LE(spoken, 3 * kRounds) << waiting;

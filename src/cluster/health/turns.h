@@ -14,7 +14,7 @@ namespace tine::health {
 // the exponential timers of multicast feedback (Nonnenmacher and Biersack). A small cluster does not wait.
 inline Duration WaitToReport(NodeId self, std::uint64_t draw, std::size_t nodes, Duration etcd_round_trip) {
   constexpr std::size_t kNodesPerStep = 64;
-  constexpr std::chrono::milliseconds kStep{256};
+  constexpr std::chrono::milliseconds kStep{512};
   constexpr std::chrono::duration<double> kHarmlessRoundTrip{0.25};
   constexpr double kMostStretch = 8;
   if (nodes < kNodesPerStep) return {};

@@ -31,6 +31,17 @@ Result<RunEntry> Digester::FindSettled(RunId run) const {
   return NoSuchRun(ToString(run));
 }
 
+// A digest lists earlier runs only to guess the time that is left. When a night begins, or the power returns, a
+// thousand leads would all dial the keepers of the indexes for that, who would then answer nobody for seconds.
+bool Digester::IsItsTurnToList() {
+  constexpr std::uint32_t kNodesAtOnce = 64;
+  constexpr std::chrono::seconds kTurn{8};
+  Deadline never_asked = Deadline::max();
+  lists_from_.compare_exchange_strong(never_asked,
+                                      After(kTurn * (std::to_underlying(catalog_.peers.self()) / kNodesAtOnce)));
+  return Passed(lists_from_);
+}
+
 Bytes Digester::Answer(const DigestRun& digest, ByteView request) {
   Result<UserRequest> any = DecodeRequest<UserRequest>(request);
   if (!any) return EncodeError(any.error());
@@ -38,7 +49,10 @@ Bytes Digester::Answer(const DigestRun& digest, ByteView request) {
     if (find->run == digest.run) return EncodeReply(FindOwn(digest));
     if (const Result<RunEntry> entry = FindSettled(find->run)) return EncodeReply(entry);
   }
-  if (auto* list = std::get_if<ListRunsFrom>(&*any)) list->is_follow_up = true;
+  if (auto* list = std::get_if<ListRunsFrom>(&*any)) {
+    if (!IsItsTurnToList()) return EncodeError({ErrorKind::kUnavailable, "it is not yet this node's turn"});
+    list->is_follow_up = true;
+  }
 
   struct Reply {
     Mutex mutex;

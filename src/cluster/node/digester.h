@@ -24,12 +24,14 @@ class Digester {
  private:
   Result<RunEntry> FindOwn(const DigestRun& request) const;
   Result<RunEntry> FindSettled(RunId run) const;
+  bool IsItsTurnToList();
   Bytes Answer(const DigestRun& digest, ByteView request);
 
   const Catalog& catalog_;
   const Leads& leads_;
   UserService& users_;
   Make make_;
+  std::atomic<Deadline> lists_from_ = Deadline::max();
   WorkerPool workers_{/*max_threads=*/16, /*max_queued=*/4096};  // Most wait for a run's progress to be saved.
 };
 

@@ -139,11 +139,13 @@ std::shared_ptr<const TestCases> DigestMaker::LastTestsOf(RunService& service, c
     std::erase_if(last_tests_, [](const auto& one) { return Passed(one.second.first); });
     if (const auto known = last_tests_.find(run.id); known != last_tests_.end()) return known->second.second;
   }
-  const auto tests = std::make_shared<const TestCases>(ReadLastTests(service, run, MostTests()).value_or(TestCases()));
+  Result<TestCases> read = ReadLastTests(service, run, MostTests());
+  const Deadline until = After(read ? 60s : 5s);
+  const auto tests = std::make_shared<const TestCases>(read ? *std::move(read) : TestCases());
   const MutexLock lock(mutex_);
   std::uint64_t count = tests->size();
   for (const auto& [id, known] : last_tests_) count += known.second->size();
-  if (count <= 8 * MostTests() && last_tests_.size() < kMostLastRunsKept) last_tests_[run.id] = {After(1min), tests};
+  if (count <= 8 * MostTests() && last_tests_.size() < kMostLastRunsKept) last_tests_[run.id] = {until, tests};
   return tests;
 }
 
