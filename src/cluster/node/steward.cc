@@ -53,7 +53,9 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
       continue;
     }
     if (NeedsAnotherLead(stored.entry, view, WallClock())) {
-      leaderless[stored.entry.id] = stored.entry.lead;
+      const Member lead = leaderless[stored.entry.id] = stored.entry.lead;
+      // One that is back may take up its run at once, however many others are to be written first.
+      if (view.live.contains(lead.node) && !view.IsLive(lead)) reminders_.RemindIfDue(stored);
       continue;
     }
     reminders_.RemindIfDue(stored);
