@@ -1,20 +1,18 @@
 # H2501: a silent rack holds up listings for two minutes
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** [a run of 1,000 nodes on separate machines](../farm-again.md#1000-nodes), with 2,000 jobs and 200 people polling.
 
 **Showed:** A rack fell silent, with 200 nodes and two of etcd's seven members. Of the 65 listings that began in the next ten seconds, 54 failed, most of them by the benchmark's limit of 120 s.
 After 140 s, the median `tine ls` took under 5 s again, with no command. Jobs went on ending meanwhile, and nothing was lost.
 
-**Cause:** Not known. The waits ended only as the rack's two seats in etcd were moved, so nodes may be spending their time on members that are gone. That was not tested.
+**Cause:** Several, which fed each other. Each `ls` visited every run whose lead was silent. The brake kept the rack's nodes as leads for three leases. Hundreds of nodes complained at once, each complaint went to every node,
+and each node weighed them in quadratic time, and blamed the healthy nodes that had complained most. Clients of etcd came round to its silent members again and again, and listed their watches afresh each time.
 
-**Fix:** None yet.
+**Fix:** See [the control of 1,000 nodes](../control-at-scale.md), which has each change and its measurement. [The manual](../../docs/scale.md#1000-nodes) has the waits that are left.
 
-**Test:** `tests/progress/test_large_clusters.py::test_runs_are_listed_while_a_rack_is_silent` is expected to fail, and needs `TINE_TEST_THOUSAND_NODES=1`. **It has not been run on 1,000 nodes, so it is not known to show the bug.**
-It stops the rack's processes rather than cut their network, and has no jobs running. Cut down to 15 nodes and 8 listings, it passed.
-The simulator did not show the bug either: with a fifth of 20 or 40 nodes cut off, two of them members, and two jobs for each node, the slowest of 60 requests for a listing took under 2 s.
+**Test:** `test_a_listing_visits_none_of_the_many_runs_whose_leads_are_silent` in `tests/progress/test_large_clusters.py`, and `Overload.ARackThatFallsSilentIsDoneWithoutAfterOneLeaseAndNobodyElseIsBlamed` in `src/cluster/node`.
+The parts have unit tests in `src/cluster/health` and `src/cluster/etcd`. That silent members stay last, and that a steward doubts a silent lead, were seen only on separate machines.
 
-**Breaks:** P68.
-
-**Known issue:** When a rack of a busy cluster of 1,000 nodes falls silent, `tine ls` may take over two minutes or fail; jobs go on, so try again after three minutes.
+**Cost:** While more than eight runs' leads do not answer, `ls` shows those runs as `verdicts unknown` rather than wait. On 1,000 nodes a complaint is written some 7 s later than it was; below 64 nodes, as soon as before.

@@ -12,9 +12,7 @@ constexpr unsigned kRefusalsToBelieve = 3;
 TransientLink::TransientLink(ClusterConfig cluster, etcd::Transient self, Call call)
     : call_(std::move(call)),
       report_{.self = std::move(self), .generation = cluster.generation},
-      news_{.cluster = std::move(cluster)} {
-  report_.self.newest_level = OwnLevels().newest;
-}
+      news_{.cluster = std::move(cluster)} {}
 
 Result<bool> TransientLink::Report(ReportTransient::Purpose purpose) {
   const MutexLock lock(mutex_);

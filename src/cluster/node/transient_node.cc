@@ -124,6 +124,7 @@ class RunningNode final : public TransientNode {
     roles_.emplace(config_,
                    TransientRoles::Surroundings{*transport_, link_, Engine::Start, health::DiskProbe::ProcessUsage(),
                                                 std::bind_front(&RunningNode::OnNews, this)});
+    transport_->ServeProbes([] { return NodeStatus{.release = std::string(OwnRelease()), .levels = OwnLevels()}; });
     transport_->Start();
     spdlog::info("joined as {}, listening on {}, with {} slots", ToString(config_.id), config_.listen.ToString(),
                  config_.slots);

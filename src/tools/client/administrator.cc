@@ -3,6 +3,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/worker_pool.h"
 #include "cluster/catalog/census.h"
 #include "cluster/config/node_process.h"
 #include "cluster/config/plan.h"
@@ -117,6 +118,28 @@ Result<> CheckAreDraining(const ClusterConfig& cluster, std::span<const NodeId> 
 Result<> CheckMayLimit(const ClusterConfig& cluster, std::span<const std::string> users) {
   for (const std::string& user : users) TRY(Authority::CheckUserName(user));
   return CheckHasOwners(cluster.level);
+}
+
+// One that does not answer may be gone already. One of 0.7.0 names no levels.
+Result<> CheckTransientsHave(const ClientConfig& client, Level level) {
+  constexpr std::chrono::seconds kPatienceWithTransient{3};
+  constexpr std::size_t kAskedAtOnce = 64;
+  const etcd::Transients listed = TRY(ClusterLink(client).Call(ListTransients()));
+  const std::vector<std::pair<NodeId, etcd::Transient>> transients(listed.begin(), listed.end());
+  std::vector<Result<>> checked(transients.size());
+  ForEachInParallel(transients.size(), kAskedAtOnce, [&](std::size_t i) {
+    const auto& [node, transient] = transients[i];
+    const Deadline deadline = After(kPatienceWithTransient);
+    Result<ClientConnection> opened = ClientConnection::Open(node, transient.address, client.credentials, deadline);
+    const Result<NodeStatus> status = opened ? opened->Probe(deadline) : std::unexpected(opened.error());
+    if (!status || status->levels.Contains(level)) return;
+    checked[i] = Fail(ErrorKind::kBadInput,
+                      "the transient node {} at {} runs a release that lacks level {}; stop it or restart it with {} "
+                      "first, or give --force, which makes it exit",
+                      ToString(node), transient.address.ToString(), std::to_underlying(level), OwnRelease());
+  });
+  for (const Result<>& one : checked) TRY(one);
+  return {};
 }
 
 }  // namespace
@@ -430,16 +453,7 @@ Result<> Administrator::FinishUpgrade(IfNodeIsSilent silent) {
                     ToString(report.id));
       }
     }
-    if (silent == IfNodeIsSilent::kGoOn) return {};
-    for (const auto& [node, transient] : TRY(ClusterLink(client_).Call(ListTransients()))) {
-      if (transient.newest_level.value_or(kLevelOfCommands) >= next.level) continue;
-      return Fail(
-          ErrorKind::kBadInput,
-          "the transient node {} at {} runs a release that lacks level {}; stop it or restart it with {} first, "
-          "or give --force, which makes it exit",
-          ToString(node), transient.address.ToString(), std::to_underlying(next.level), OwnRelease());
-    }
-    return {};
+    return silent == IfNodeIsSilent::kGoOn ? Result<>() : CheckTransientsHave(client_, next.level);
   });
 }
 
