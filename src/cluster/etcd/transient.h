@@ -1,9 +1,7 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
-#include "base/level.h"
 #include "base/transient.h"
 #include "net/host_port.h"
 #include "net/user.h"
@@ -14,11 +12,10 @@ namespace tine::etcd {
 struct Transient {
   HostPort address;
   std::uint32_t slots = 0;
-  std::int64_t nonce = 0;             // Tells one life from another that has the same id.
-  User pool;                          // Without its groups.
-  std::optional<Level> newest_level;  // Of its release. Those before level 11 do not say.
+  std::int64_t nonce = 0;  // Tells one life from another that has the same id.
+  User pool;               // Without its groups.
   TINE_FIELDS(address, slots, nonce, pool)
-  TINE_ADDED_FIELDS(newest_level)
+  TINE_ADDED_FIELDS()
   bool operator==(const Transient&) const = default;
 };
 using Transients = std::map<NodeId, Transient>;
