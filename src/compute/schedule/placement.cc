@@ -29,6 +29,9 @@ constexpr Duration kLeastGainOfScout = 5 * kTimeOfScout;
 constexpr Duration kLeastGainOfSample = 100ms;  // With its sandbox it takes a few milliseconds.
 constexpr int kWorkPerTellingWait = 4;
 
+constexpr std::size_t kManyIntervals = 256;
+constexpr Duration kBetweenCounts = 10ms;
+
 // Of children that read many nodes' data. A home then has little of it, and goes at the pace of its link.
 constexpr std::int64_t kFewestToShowWaits = 256;
 constexpr int kWaitPerWork = 3;
@@ -147,8 +150,14 @@ bool Placement::HasWorkFor(NodeId node) const {
   const bool is_here = node == link_.self();
   if (!is_here && (IsKeptHere() || (!homes_.CountOf(node) && payoff_.IsBurden(node)))) return false;
   if (IsKeptHere() || homes_.CountOf(node) > 0) return true;
-  return homes_.count() + icl::length(scouting_.unseen()) < icl::length(pending_) || BestTheft().has_value();
+  // The owner asks for itself at every event, and to count thousands of scattered children would take all its time.
+  const bool counts = !is_here || pending_.iterative_size() < kManyIntervals || link_.now() >= next_count_;
+  if (counts && HasHomeless()) return true;
+  if (counts && is_here) next_count_ = link_.now() + kBetweenCounts;
+  return BestTheft().has_value();
 }
+
+bool Placement::HasHomeless() const { return homes_.count() + icl::length(scouting_.unseen()) < icl::length(pending_); }
 
 // A node that has run out may be about to get more of its own.
 std::optional<Homes::Theft> Placement::BestTheft() const {
@@ -171,7 +180,9 @@ bool Placement::IsMeantForLater(std::uint32_t index) const {
 std::vector<std::uint32_t> Placement::Take(NodeId node, std::uint32_t slots, std::uint64_t most) {
   if (IsKeptHere() || !UsesHomes()) return {};
   if (homes_.CountOf(node) == 0) {
-    if (const Indexes homeless = pending_ - homes_.all() - scouting_.unseen(); !homeless.empty()) {
+    const bool may_have_homeless = pending_.iterative_size() < kManyIntervals || HasHomeless();
+    const Indexes homeless = may_have_homeless ? pending_ - homes_.all() - scouting_.unseen() : Indexes();
+    if (!homeless.empty()) {
       GiveStretch(node, slots, homeless);
     } else if (const std::optional<Homes::Theft> theft = BestTheft()) {
       stolen_ += homes_.Steal(*theft, node, times(), link_.now());

@@ -77,6 +77,7 @@ class Placement {
   std::optional<Homes::Theft> BestTheft() const;
   // Whether the children spend most of their time waiting for data, wherever they run.
   bool WaitsEvenAtHome() const;
+  bool HasHomeless() const;
   void GiveStretch(NodeId node, std::uint32_t slots, const Indexes& homeless);
 
   Link& link_;
@@ -84,6 +85,7 @@ class Placement {
   const ForkSpec& fork_;
   const Indexes& pending_;
   Homes homes_;
+  mutable Time next_count_{};  // Until then, the owner takes it that no child is homeless.
   Balance balance_;
   Payoff payoff_;
   Scouting scouting_;

@@ -64,11 +64,17 @@ auto Slots::StandingOf(const Contender& contender) const {
 
 Slots::Contender* Slots::MostDeserving(const std::function<bool(const Contender&)>& eligible) {
   Contender* best = nullptr;
-  decltype(StandingOf(*best)) best_standing;
+  // This runs at every event while a slot is free, and the standing of a run with a large fork is dear.
+  std::optional<decltype(StandingOf(*best))> best_standing;
   for (auto& [run, contender] : contenders_) {
     if (!contender.run.busy()) continue;
+    if (best == nullptr) {
+      if (eligible(contender)) best = &contender;
+      continue;
+    }
+    if (!best_standing) best_standing = StandingOf(*best);
     const auto standing = StandingOf(contender);
-    if ((best != nullptr && standing >= best_standing) || !eligible(contender)) continue;
+    if (standing >= *best_standing || !eligible(contender)) continue;
     best = &contender;
     best_standing = standing;
   }
