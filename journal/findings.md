@@ -21,5 +21,5 @@ Only the chosen ones were built. The others were dropped on the arguments given 
 
 - A program of earlier rules keeps the earlier judge, `earlier_rules.cc`, since its reason is in its run's hashes.
 - A runtime or a kernel still tells its node in words how a part ended. `Ending::Of` is the one place that reads them.
-- The order of lines in different files is not known. Each finding has its file and the offset of its line's end, which is a point that a replay can stop at.
+- The order of lines in different files is not known. Each finding has its file and the offset of its line's end, which is a point that [a replay can stop at](the-moment-of-an-error.md).
 - W3570, and a part of W3106.
