@@ -221,6 +221,15 @@ struct UnsentText {
 };
 inline constexpr char kUnsentTextSymbol[] = "__tine_unsent_text";
 
+// A shared mapping through which the task may write an output. The variable kMappedOutputsSymbol is an Array of them
+// all, so that a test that is stopped keeps those stores.
+struct MappedOutput {
+  Buffer name;
+  Buffer pages;
+  std::uint64_t offset;  // In the file.
+};
+inline constexpr char kMappedOutputsSymbol[] = "__tine_mapped_outputs";
+
 // A function of (Address begin, Address end), called for each block of a kFree as it is freed. A debugger stops there.
 inline constexpr char kFreedSymbol[] = "__tine_freed";
 

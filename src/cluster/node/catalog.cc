@@ -118,4 +118,14 @@ void Catalog::TellLeadOf(const StoredEntry& stored) const {
   peers.Tell({&stored.entry.lead.node, 1}, TellLead{stored});
 }
 
+Result<std::vector<NodeId>> Catalog::FindHolders(RunId run) const {
+  const RunEntry entry = TRY(table.Read(run)).entry;
+  std::vector<NodeId> holders = entry.Holders();
+  // They have the files of its cancelled tests.
+  for (const NodeId node : entry.progress.value_or(ProgressPlace()).holders) {
+    if (std::ranges::count(holders, node) == 0) holders.push_back(node);
+  }
+  return holders;
+}
+
 }  // namespace tine

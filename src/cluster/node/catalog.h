@@ -47,7 +47,7 @@ struct Catalog {
   Copies RecallFromAll(RunId run) const;
 
   // Those that etcd now names.
-  Result<std::vector<NodeId>> FindHolders(RunId run) const { return TRY(table.Read(run)).entry.Holders(); }
+  Result<std::vector<NodeId>> FindHolders(RunId run) const;
 
   // For a change that leaves runs short of copies, with no change of view to show it.
   void AskForRepair() const;

@@ -25,6 +25,9 @@ constexpr std::uint64_t kLeastBytesWorthFlushing = 256 << 10;
 constexpr std::size_t kFewestFilesWorthFlushing = 64;
 constexpr std::size_t kMostFilesWorthCounting = 4096;  // To ask the workers is quicker.
 constexpr std::chrono::milliseconds kPatienceToShow = 2s;
+// They go with the record, whose other holders may have less room than the lead.
+constexpr std::uint64_t kMostUnpackedBytesOfStopped = 64 << 20;
+constexpr auto kPatienceToSaveCancelled = 10min;
 constexpr auto kPatienceWithLogAtAbort = 8s;
 constexpr auto kPatienceWithWorkersAtAbort = 20s;
 
@@ -119,7 +122,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   }
   if (entry.spec.given_log) {
     const Account::Scope scope(run->account());
-    TRY(log->LoadGiven(catalog, entry, stop));
+    TRY(log->LoadGiven(catalog, entry, job, stop));
   }
   run->RestoreCancelled(log->ListCancelledTests());
   const std::shared_ptr<Computation> computation(
@@ -139,8 +142,8 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
     // A verified run's tests may be on nodes that this lead may not use.
     const std::vector<NodeId> nodes =
         entry.verification ? catalog.peers.view()->ComputingNodes() : WithSelf(run->Workers(), catalog);
-    parting = RunningTests::Part(std::bind_front(LookAtTestsOn, std::ref(catalog.peers), entry.id), nodes,
-                                 run->progress().running, entry.level, stop);
+    parting = RunningTests::Part(std::bind_front(LookAtTestsOn, std::ref(catalog.peers), entry.id), nodes, std::nullopt,
+                                 run->progress().running, stop);
   }
   run->Halt();
   std::unique_ptr<LeadLog> opened =
@@ -323,7 +326,7 @@ void Computation::PrepareForAbort(const std::stop_token& stop) {
 
 void Computation::PartFromTests(const std::stop_token& stop) {
   if (entry().level < kLevelOfCommands || stop.stop_requested()) return;
-  tests_.TakePartingLooks(WithSelf(run_->Workers(), catalog_), stop);
+  tests_.TakePartingLooks(stop);
 }
 
 Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
@@ -343,7 +346,7 @@ Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_b
   ReleaseResults();
   Salvage salvage = run_->Gather(stop);
   const auto has_files = [](const Salvage::Child& child) { return !child.files.empty(); };
-  if (std::ranges::any_of(salvage.ended, has_files) || tests_.has_whole_files()) {
+  if (tests_.BeginSavingWholeFiles(salvage) || std::ranges::any_of(salvage.ended, has_files)) {
     salvage.packed = CollectPacks(/*flush=*/true, TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   }
   StopSaving();  // So that nothing else writes through the builder's sink.
@@ -351,7 +354,7 @@ Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_b
   published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();
-  TRY(tests_.AddTo(salvage, {.sink = hold_}));
+  TRY(tests_.AddTo(salvage, hold_, std::min(free_bytes / 4, kMostUnpackedBytesOfStopped)));
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
   const auto is_saved = [saved = progress_.saved_children()](std::uint32_t child) {
     return boost::icl::contains(saved, child);
@@ -376,7 +379,7 @@ void Computation::StopSaving() {
 Result<> Computation::AwaitSavedProgress(Deadline give_up) {
   constexpr std::chrono::milliseconds kPollInterval{10};
   for (const ProgressKeeper::Count count = published_count_; !progress_.MayShow(count);) {
-    if (Passed(give_up) || progress_.lacks_holders())
+    if (Passed(give_up) || progress_.lacks_holders() || progress_.is_closed())
       return Fail(ErrorKind::kUnavailable, "its latest text and steps are still being saved");
     Sleep(kPollInterval, {});
   }
@@ -409,7 +412,9 @@ Result<> Computation::AwaitSavedTest(std::uint32_t number, Deadline give_up) {
 Result<TestReply> Computation::ServeOnceSaved(const TestRequest& request) {
   const auto save = [&]() -> Result<> {
     ++published_count_;
-    const Result<> saved = AwaitSavedProgress(After(kPatienceToShow));
+    // A cancel goes on though its client may have to ask again, since its files may be large.
+    const bool is_cancel = request.kind == TestRequest::Kind::kCancel;
+    const Result<> saved = AwaitSavedProgress(is_cancel ? After(kPatienceToSaveCancelled) : After(kPatienceToShow));
     if (saved || !progress_.lacks_holders()) return saved;
     return Fail(ErrorKind::kUnavailable, "too few nodes are up and have room to save more of the test's text");
   };

@@ -11,21 +11,24 @@ bool HasEveryTestEnded(const RunEntry& run) { return run.verification && run.ver
 
 ViewsOfTests LookAtTestsOn(Peers& peers, RunId run, std::span<const NodeId> nodes, std::optional<std::uint32_t> only,
                            const TestLook& look) {
-  const auto size_of = [](const ViewOfTest& view) {
-    std::pair<std::uint64_t, std::uint64_t> shown_and_all;
-    for (const auto& [name, part] : view.files) {
-      shown_and_all.first += part.bytes.size();
-      shown_and_all.second += part.file_bytes;
-    }
-    for (const auto& [name, file] : view.whole) shown_and_all.first += file.size;
-    return shown_and_all;
+  const auto order_of = [](const ViewOfTest& view) {
+    std::uint64_t shown_bytes = 0;
+    for (const auto& [name, part] : view.files) shown_bytes += part.bytes.size();
+    return std::tuple(!view.test.empty(), view.Extent(), !view.is_old, shown_bytes);
   };
   ViewsOfTests all;
-  for (Result<ViewsOfTests>& views : Errand(peers).AskAll(nodes, LookAtTests{run, only, look})) {
+  for (auto node = nodes.begin();
+       Result<ViewsOfTests> & views : Errand(peers).AskAll(nodes, LookAtTests{run, only, look})) {
+    const NodeId from = *node++;
     if (!views) continue;
-    // Of a test and its backup, the one that has got further.
+    // Of a test's attempts, the one that has got further.
     for (auto& [test, view] : *views) {
-      if (!all.contains(test) || size_of(all[test]) < size_of(view)) all[test] = std::move(view);
+      view.node = from;
+      const auto [kept, is_first] = all.try_emplace(test, std::move(view));
+      if (is_first) continue;
+      if (order_of(kept->second) < order_of(view)) std::swap(kept->second, view);
+      kept->second.is_busy |= view.is_busy;
+      kept->second.has_just_ended |= view.has_just_ended;
     }
   }
   return all;
@@ -42,16 +45,23 @@ RunningTests::Hooks Computation::HooksForTests() {
     return bytes;
   };
   return {.look = std::bind_front(LookAtTestsOn, std::ref(catalog_.peers), id_),
+          .workers =
+              [this] {
+                std::vector<NodeId> nodes = run_->Workers();
+                nodes.push_back(catalog_.peers.self());
+                return nodes;
+              },
           .log = std::bind_front(&LeadLog::BeginChain, log_.get()),
           .read_log = std::bind_front(&LeadLog::SaveLogOfTest, log_.get()),
           .find_cancellation = std::bind_front(&LeadLog::FindCancellation, log_.get()),
           .store = {[this] { return std::make_shared<Hold>(catalog_.vault); }, &catalog_.vault},
           .free_bytes = least_free_bytes,
           .level = entry().level,
-          .was_joined = [this](std::uint32_t test) {
-            return boost::icl::contains(engine::IndexesOf(published_.JoinedWithFiles()), test) ||
-                   boost::icl::contains(progress_.saved_children(), test);
-          }};
+          .was_joined =
+              [this](std::uint32_t test) {
+                return boost::icl::contains(engine::IndexesOf(published_.JoinedWithFiles()), test) ||
+                       boost::icl::contains(progress_.saved_children(), test);
+              }};
 }
 
 Result<TestReply> Computation::Serve(const TestRequest& request) {

@@ -194,10 +194,12 @@ std::unique_ptr<LeadLog> LeadLog::OpenClosed(const Catalog& catalog, const RunEn
   return log;
 }
 
-Result<> LeadLog::LoadGiven(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {
+Result<> LeadLog::LoadGiven(const Catalog& catalog, const RunEntry& entry, const JobSpec& job,
+                            const std::stop_token& stop) {
   Errand errand(catalog.peers, stop);
   RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(entry.Holders()), &catalog.vault);
   given_ = TRY(InputLog::Load(source, *entry.spec.given_log));
+  KeepCancelledToFilesOf(job, *given_);
   return MakeRoom();
 }
 

@@ -34,7 +34,7 @@ class LeadLog {
   static std::unique_ptr<LeadLog> OpenClosed(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                              const std::stop_token& stop);
   // For a run that was given its log, before any other call. The memory is that of the run that the thread works for.
-  Result<> LoadGiven(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop);
+  Result<> LoadGiven(const Catalog& catalog, const RunEntry& entry, const JobSpec& job, const std::stop_token& stop);
 
   void Read(const ReadChain& request, Respond<ReadChain> respond);
   void Append(const AppendChain& request, Respond<AppendChain> respond);

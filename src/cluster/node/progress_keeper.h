@@ -64,6 +64,10 @@ class ProgressKeeper {
   // It saves nothing more, and calls no more hooks, unless it is opened again.
   void Close();
   void Reopen();
+  bool is_closed() const {
+    const MutexLock lock(mutex_);
+    return is_closed_;
+  }
 
  private:
   void AddPack(const PackContents& contents);

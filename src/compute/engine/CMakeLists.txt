@@ -8,4 +8,4 @@ tine_library(engine
 tine_test(engine SOURCES answer_test.cc checkpoint_pace_test.cc checkpoint_store_test.cc companions_test.cc
           cores_test.cc driver_test.cc fold_tree_test.cc histories_test.cc history_exchange_test.cc leadership_test.cc program_cache_test.cc quick_joins_test.cc shown_text_test.cc spill_relief_test.cc
           LINKS tine_specimen)
-target_sources(tine_engine PRIVATE listed_tests.cc running_tests.cc shown_text.cc stopped_tests.cc)
+target_sources(tine_engine PRIVATE listed_tests.cc running_tests.cc parting_view.cc shown_text.cc tests_on_node.cc)

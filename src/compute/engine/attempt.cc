@@ -52,15 +52,10 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   stopwatch_.emplace();
   is_under_way_ = true;
   const bool is_test = start_.ticket->job.tests && !id().task.is_root() && !start_.remake;
+  if (is_test && is_at_test()) window_ = site_->tests.Open(id().task.number(), site_->ended.get_token());
   Result<schedule::Answer> answer = is_test ? RunTest(pooled, outcome.cost) : RunAndPack(pooled, outcome.cost);
-  if (std::optional<ViewOfTest> left = window_.TakeLastWords(); left && can_be_looked_at() && !has_last_words_) {
-    site_->stopped_tests.AddLastWords(id().task.number(), *std::move(left));
-  }
-  if (answer && can_be_looked_at() && start_.ticket->level.value_or(kLevelOfFindings) >= kLevelOfFindings) {
-    site_->stopped_tests.NoteEnded(id().task.number());
-  }
   is_under_way_ = false;
-  window_.Close();
+  if (window_) CloseWindow(answer.has_value());
   if (const Error* why = why_it_gave_way_; why != nullptr && !answer) {
     answer = std::unexpected(why == &kShortOfMemory ? site_->cache->account().Shortage() : *why);
   }
@@ -181,6 +176,7 @@ Result<schedule::Answer> Attempt::RunTest(PooledRunner& pooled, schedule::Cost& 
   Result<schedule::Answer> answer = RunAndPack(pooled, cost);
   in_test_ = nullptr;
   Result<> going = member.Check();
+  if (!going && window_) member.Spare(site_->tests.FindLeft(number));
   if (going && !answer) going = stake.Check();
   if (answer && going) return answer;
   if (!going) pooled.runner.reset();
@@ -386,10 +382,14 @@ bool Attempt::IsRunShort() {
   return turns_++ % kTurnsBetweenLooksAtDisk == 0 && site_->cache->IsCramped();
 }
 
+Result<> Attempt::CheckNotStopped() const {
+  return stop_.stop_requested() && !(window_ && window_->outlasts_stop()) ? Stopped() : Result<>();
+}
+
 // Nobody can know that a child will never be joined. So every task that no join is waiting for yet is held back.
 Result<> Attempt::AwaitTurn() {
   // Killing the sandbox does not end a call that the node is serving, and one call can take hours.
-  if (stop_.stop_requested()) return Stopped();
+  if (stop_.stop_requested()) return CheckNotStopped();
   const bool has_run = std::exchange(has_had_turn_, true);
   if (is_awaited_ || !IsRunShort()) return {};
   const auto ask = [&] {
@@ -407,7 +407,7 @@ Result<> Attempt::AwaitTurn() {
     return std::unexpected(kGaveWay);
   }
   SetFetching(false);
-  if (stop_.stop_requested()) return Stopped();
+  if (stop_.stop_requested()) return CheckNotStopped();
   offer_.reset();
   return {};
 }

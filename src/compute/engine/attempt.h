@@ -44,12 +44,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void SetParked(bool is_parked);
   void TakeCheckpointSoon() { checkpoints_.TakeSoon(); }
   TurnWatch& turn_watch() { return turn_watch_; }
-  // Whether it is under way, at a test of a list.
-  bool can_be_looked_at() const { return is_under_way_ && is_at_test() && !start_.remake; }
-  // Whatever the reason for stopping a test, its run may be aborted before another attempt has come as far. This blocks
-  // for a moment at most.
-  void KeepLastWords();
-  TestWindow* test_window() override { return &window_; }
+  TestWindow* test_window() override { return window_.get(); }
 
  private:
   // Gives up the attempt's slot while a fetch is slow.
@@ -75,6 +70,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void StopTiming(Outcome& outcome);
   void FollowPath(const TaskId& child, const schedule::Answer& answer);
   void SetFetching(bool fetching);
+  Result<> CheckNotStopped() const;
   Result<std::shared_ptr<void>> AwaitAdmission();  // See Runners::AdmitRoot.
   void BeginAwaitingClient();                      // SetFetching(false) ends it.
   // Runs it on this thread, which has nothing else to do, if it is just that child; otherwise on another.
@@ -123,6 +119,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void ReleaseEvents();
 
   bool is_at_test() const { return start_.ticket->job.tests && id().task.depth() == 1; }
+  void CloseWindow(bool has_result);
   Result<std::optional<Cancellation>> FindCancellation() override;
   // For the root of a list. The scheduler knows tests only by their ids.
   void NameGivenUpTests(std::string& message);
@@ -169,8 +166,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   const SpillRelief::Member* in_test_ = nullptr;
   Sleeper sleeper_;
   TurnWatch turn_watch_;
-  TestWindow window_;
-  std::atomic<bool> has_last_words_ = false;
+  std::shared_ptr<TestWindow> window_;  // Only at a test of a list.
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.
   std::map<std::uint32_t, std::vector<schedule::Ending>> taken_;
   bool is_behind_ = false;  // The last look ahead was long, so there may be more to see at once.

@@ -305,10 +305,7 @@ void Driver::SendOutbox() {
 
 void Driver::Apply(const schedule::StopAttempt& stop) {
   const auto entry = attempts_.extract(stop.serial);
-  if (!entry) return;
-  deferred_.emplace_back([this, attempt = entry.mapped(), site = SiteOf(entry.mapped()->id().run)] {
-    site && attempt->can_be_looked_at() ? StopTest(site, attempt) : attempt->Stop();
-  });
+  if (entry) deferred_.emplace_back([attempt = entry.mapped()] { attempt->Stop(); });
 }
 
 void Driver::Apply(const schedule::WakeAttempt& wake) { to_wake_.push_back(attempts_.at(wake.serial)); }

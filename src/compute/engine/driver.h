@@ -115,8 +115,6 @@ class Driver final : public Engine {
   void AbortRunsOverBudget();
   void LookAtSandboxes();
 
-  // Soon, once it has shown what it has flushed.
-  void StopTest(const std::shared_ptr<Site>& site, const std::shared_ptr<Attempt>& attempt);
   // Returns a lane for the caller to run next, if there is one.
   std::shared_ptr<Lane> ReportEndedLanes();
   void KeepTime(const std::stop_token& stop);
@@ -155,7 +153,7 @@ class Driver final : public Engine {
 
   TaskThreads task_threads_;
   Scouts scouts_;
-  WorkerPool purger_{SIZE_MAX};  // Ends the sandboxes of runs that are over, and of tests.
+  WorkerPool purger_{SIZE_MAX};  // Ends the sandboxes of runs that are over.
   std::jthread timer_;
 };
 

@@ -2,69 +2,98 @@
 
 #include <re2/re2.h>
 
+#include "base/wakeup.h"
 #include "compute/engine/attempt.h"
 #include "compute/engine/driver.h"
+#include "compute/engine/parting_view.h"
 #include "compute/engine/save_task.h"
 #include "runs/run/cancellations.h"
+#include "runs/run/outputs.h"
 
 namespace tine::engine {
 
-ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, const TestLook& look) {
-  constexpr std::uint64_t kMostBytes = 96 << 20;
-  const std::shared_ptr<Site> site = FindSite(run);
-  if (!site) return {};
-  StoppedTests& stopped = site->stopped_tests;
-  if (look.kind == TestLook::Kind::kWhole) {
-    const auto ticket = Tell([&](schedule::Scheduler& scheduler) { return scheduler.ticket(run); });
-    if (!ticket) return {};
-    return stopped.Whole(std::to_underlying(ticket->epoch), [&](std::uint32_t test, std::vector<FileRef> files) {
-      if (!alone()) SaveFilesOfStoppedTest(*this, site, test, std::move(files));
-    });
+namespace {
+
+using namespace std::chrono_literals;
+
+// No reply may be over 128 MiB.
+constexpr std::uint64_t kMostPartingBytes = 96 << 20;
+// At an abort, of a test that was stopped earlier. Most have ended elsewhere since.
+constexpr std::uint64_t kMostBytesOfOldTest = 256 << 10;
+constexpr auto kLongestWaitToBeStopped = 15s;
+
+// Only the files that a test has joined are on other nodes. It waits in vain for one of those only once.
+class StoppedTestReader final : public SiteReader {
+ public:
+  StoppedTestReader(Driver& driver, const std::shared_ptr<Site>& site)
+      : SiteReader(driver, site, site->ended.get_token()) {}
+
+ private:
+  Result<> Ask(const Ref& ref) override {
+    return has_given_up_ || ref.origin.empty() || ref.origin.depth() < 2 ? Lost() : SiteReader::Ask(ref);
   }
-  const bool is_abort = look.kind == TestLook::Kind::kParting && !only;
-  std::vector<std::pair<std::shared_ptr<Attempt>, std::shared_ptr<TestWindow::Question>>> asked;
-  std::unique_lock lock(mutex_);
-  for (const auto& [serial, attempt] : attempts_) {
-    const auto& [its_run, task, its_serial] = attempt->id();
-    if (its_run != run || !attempt->can_be_looked_at() || only.value_or(task.number()) != task.number()) continue;
-    asked.emplace_back(attempt, nullptr);
+  Result<> OnSlow(schedule::Duration waited) override {
+    has_given_up_ = waited > 1s;
+    return has_given_up_ ? Lost() : Result<>();
   }
-  lock.unlock();
-  std::erase_if(asked, [&](const auto& one) { return is_abort && stopped.HasLately(one.first->id().task.number()); });
-  const std::uint64_t room_bytes = kMostBytes - (is_abort ? std::min(stopped.size_bytes(), kMostBytes) : 0);
-  TestLook each = look;
-  each.most_bytes = std::min(look.most_bytes, room_bytes / std::max<std::size_t>(asked.size(), 1));
-  for (auto& [attempt, question] : asked) question = attempt->test_window()->Ask(each);
-  const auto give_up = std::chrono::steady_clock::now() + PatienceWith(look);
-  ViewsOfTests views;
-  for (const auto& [attempt, question] : asked) {
-    const std::uint32_t test = attempt->id().task.number();
-    std::optional<ViewOfTest> view = attempt->test_window()->Await(question, give_up);
-    if (view && is_abort) {
-      stopped.Add(test, *std::move(view), std::shared_ptr<TestWindow>(attempt, attempt->test_window()));
-    } else if (view) {
-      views.emplace(test, *std::move(view));
-    }
+  static Result<> Lost() { return Fail(ErrorKind::kNotFound, "its node no longer has that"); }
+
+  bool has_given_up_ = false;
+};
+
+ViewsOfTests PartFromTests(Site& site, std::optional<std::uint32_t> only, std::uint64_t most_bytes,
+                           BlobSource& reader) {
+  ViewsOfTests views = site.tests.Part(only);
+  const auto is_old = [&](const auto& view) { return view.second.is_old && !only; };
+  const auto has_files = [](const auto& view) { return !view.second.whole.empty(); };
+  const std::uint64_t share = kMostPartingBytes / std::max<std::uint64_t>(std::ranges::count_if(views, has_files), 1);
+  for (auto& view : views) {
+    AddPartingBytes(view.second, std::min({most_bytes, share, is_old(view) ? kMostBytesOfOldTest : share}), reader);
   }
-  if (is_abort) views = stopped.Parting();
-  if (look.kind == TestLook::Kind::kParting) stopped.AddJustEnded(only, views);
   return views;
 }
 
-void Driver::StopTest(const std::shared_ptr<Site>& site, const std::shared_ptr<Attempt>& attempt) {
-  // It is stopped even if the job is dropped.
-  const std::shared_ptr<void> stop(nullptr, [site, attempt, expected = site->stopped_tests.ExpectLastWords()](
-                                                void* /*nothing*/) { attempt->Stop(); });
-  if (site->stopped_tests.HasLately(attempt->id().task.number())) return;
-  purger_.Post([stop, attempt] { attempt->KeepLastWords(); });
+ViewsOfTests ReadWholeFile(const TestLook& look, BlobSource& reader) {
+  if (look.wholes.empty() || look.wholes.begin()->second.empty()) return {};
+  const auto& [test, files] = *look.wholes.begin();
+  const WholeFile& file = files.front();
+  const std::uint64_t offset = std::min(look.whole_offset, file.contents.size);
+  Result<Bytes> bytes = FileReader(reader, file.contents, file.maker)
+                            .ReadRange(offset, std::min(file.contents.size - offset, look.most_bytes));
+  if (!bytes) return {};
+  ViewsOfTests views;
+  views[test].read = *std::move(bytes);
+  return views;
 }
 
-void Attempt::KeepLastWords() {
-  constexpr std::chrono::milliseconds kPatience{250};
-  const auto question = window_.Ask(TestWindow::LookAtLastWords());
-  std::optional<ViewOfTest> view = window_.Await(question, std::chrono::steady_clock::now() + kPatience);
-  has_last_words_ = view.has_value();
-  if (view) site_->stopped_tests.AddLastWords(id().task.number(), *std::move(view));
+}  // namespace
+
+ViewsOfTests Driver::LookAtTests(RunId run, std::optional<std::uint32_t> only, const TestLook& look) {
+  using enum TestLook::Kind;
+  const std::shared_ptr<Site> site = FindSite(run);
+  if (!site) return {};
+  StoppedTestReader reader(*this, site);
+  if (look.kind == kRead) return ReadWholeFile(look, reader);
+  if (look.kind == kSave) {
+    for (const auto& [test, files] : look.wholes) {
+      if (!alone()) SaveFilesOfStoppedTest(*this, site, test, files);
+    }
+    return {};
+  }
+  if (look.kind != kParting) return only ? site->tests.Look(only, look) : ViewsOfTests();
+  ViewsOfTests views = PartFromTests(*site, only, look.most_bytes, reader);
+  // A lead of an earlier release would take a view with no name for a test that has no files.
+  const auto ticket = Tell([&](schedule::Scheduler& scheduler) { return scheduler.ticket(run); });
+  if (ticket && ticket->level.value_or(kLevelOfFindings) < kLevelOfFindings) {
+    std::erase_if(views, [](const auto& view) { return view.second.test.empty(); });
+  }
+  return views;
+}
+
+void Attempt::CloseWindow(bool has_result) {
+  site_->tests.Close(id().task.number(), *window_, has_result);
+  // Or it would start again before the cancel or the abort that it was ended for.
+  if (!has_result && window_->has_parted()) Sleep(kLongestWaitToBeStopped, stop_.get_token());
 }
 
 void Attempt::NameGivenUpTests(std::string& message) {
@@ -85,9 +114,9 @@ void Attempt::NameGivenUpTests(std::string& message) {
 
 bool Attempt::SleepAtJoin() {
   constexpr std::chrono::milliseconds kBetweenLooks{250};
-  if (!is_at_test()) return sleeper_.Sleep(stop_.get_token());
+  if (!window_) return sleeper_.Sleep(stop_.get_token());
   do {
-    window_.AnswerAtJoin();
+    window_->AnswerAtJoin();
     if (sleeper_.Sleep(stop_.get_token(), kBetweenLooks)) return true;
   } while (!stop_.stop_requested());
   return false;
@@ -102,6 +131,8 @@ Result<std::optional<Cancellation>> Attempt::FindCancellation() {
       *ticket, CancellationChainOf(id().task.number()), std::bind_front(&Attempt::FindLead, this), stop_.get_token()));
   std::optional<Cancellation> cancellation = TRY(chain->ReadCancellation());
   if (!cancellation) return Fail(ErrorKind::kUnavailable, "its cancel has not been logged");
+  // So that they are saved as those of any other test are.
+  for (const auto& [name, file] : cancellation->files) TRY(CopyOutput({TaskId(), file}, reader_, *this));
   return cancellation;
 }
 

@@ -1,6 +1,9 @@
 #include "compute/engine/running_tests.h"
 
 #include "base/wakeup.h"
+#include "base/worker_pool.h"
+#include "data/store/memory_blobs.h"
+#include "execute/task/cancelled_test.h"
 #include "execute/task/coverage_sum.h"
 #include "runs/run/cancellations.h"
 
@@ -10,11 +13,12 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// It stays in the memory of the lead and of the log's replicas until the run ends.
-constexpr std::uint64_t kMostBytesOfCancelled = 4 << 20;
+// Below level 11, what a cancelled test leaves is in the input log, and so in memory until the run ends.
+constexpr std::uint64_t kMostShownBytesInLog = 32 << 20;
+constexpr std::size_t kNodesAskedAtOnce = 32;
 // Of the parting looks at all tests together. No reply of a worker's may be over 128 MiB.
 constexpr std::uint64_t kMostPartingBytes = 96 << 20;
-constexpr auto kPatienceWithWholeFiles = 20s;
+constexpr auto kPatienceWithCommands = 20s;
 constexpr auto kPatienceWithResults = 5s;
 constexpr std::uint64_t kBytesAhead = 2 * TestLook::kMostBytes;
 constexpr int kPauseToCounting = 50;
@@ -37,9 +41,6 @@ Result<TestReply> LookAtEnded(LedRun& run, std::uint32_t test, const TestLook& l
   }
   return TestReply{.view = std::move(view), .has_ended = true};
 }
-
-// See StoppedTests::NoteEnded.
-bool HasJustEnded(const ViewOfTest& view) { return view.test.empty(); }
 
 void AwaitResult(const LedRun& run, std::uint32_t test, Clock::time_point give_up, const std::stop_token& stop = {}) {
   while (run.FindNodeOfTest(test) && Clock::now() < give_up && Sleep(2ms, stop)) continue;
@@ -75,7 +76,7 @@ Result<TestReply> RunningTests::Serve(const TestRequest& request, const Save& sa
   } else {
     cancelling_ = request.number;
   }
-  const Result<bool> is_cancelled = Cancel(request.number, request.user);
+  const Result<bool> is_cancelled = Cancel(request.number, request.user, save);
   const MutexLock lock(mutex_);
   cancelling_.reset();
   return TestReply{.is_cancelled = TRY(is_cancelled)};
@@ -154,35 +155,103 @@ Result<std::vector<ShownPiece>> RunningTests::WriteShown(const schedule::Indexes
   return shown_.Write(saved_tests, sink);
 }
 
+// With those that are only suspected of having failed, if they have a test.
+std::vector<NodeId> RunningTests::ListNodes() {
+  const std::vector<NodeId> workers = hooks_.workers();
+  std::set<NodeId> all(workers.begin(), workers.end());
+  for (const ChildState& child : run_.Observe().children) {
+    if (const auto node = child.has_ended ? std::nullopt : run_.FindNodeOfTest(child.number)) all.insert(*node);
+  }
+  return {all.begin(), all.end()};
+}
+
+ShownText::Destination RunningTests::DestinationOf(BlobSink& sink, std::uint64_t room_bytes) const {
+  const auto read = [this, failures = std::make_shared<std::map<NodeId, Clock::duration>>()](
+                        std::uint32_t test, const ViewOfTest& view, const WholeFile& file,
+                        const ShownText::TakeBytes& take) -> Result<> {
+    TestLook look{.kind = TestLook::Kind::kRead, .most_bytes = TestLook::kMostBytes, .wholes = {{test, {file}}}};
+    while (look.whole_offset < file.contents.size && (*failures)[view.node] < kPatienceWithResults) {
+      const Clock::time_point asked = Clock::now();
+      ViewsOfTests views = hooks_.look({&view.node, 1}, test, look);
+      if (views[test].read.empty()) {
+        (*failures)[view.node] += Clock::now() - asked;  // A silent node is not waited for again and again.
+        break;
+      }
+      TRY(take(views[test].read));
+      look.whole_offset += views[test].read.size();
+    }
+    return look.whole_offset == file.contents.size ? Result<>() : Fail(ErrorKind::kNotFound, "its node lacks it");
+  };
+  return {sink, room_bytes, read};
+}
+
+// It has little in memory, and keeps the rest in the store for as long as it lives.
+ShownText RunningTests::CopyShown() {
+  const MutexLock lock(mutex_);
+  return shown_;
+}
+
 // The scheduler decides, so no verdict of the test's can be shown from then on. Its new try waits for the log. If this
 // lead is lost before that is safe, the next knows of no cancel, and nor has anybody been told of one.
-Result<bool> RunningTests::Cancel(std::uint32_t test, const std::string& user) {
+Result<bool> RunningTests::Cancel(std::uint32_t test, const std::string& user, const Save& save) {
   std::optional<LogEntry> entry;
   if (!run_.IsCancelled(test)) {
-    if (hooks_.was_joined(test)) return false;
-    TRY(Complete(test, ViewOfTest()));  // Before the look, which ends a command.
+    const auto has_ended = [&] {
+      return hooks_.was_joined(test) || run_.FilesOfChild(test, {}).value_or(std::nullopt);
+    };
+    if (has_ended()) return false;
+    // These come before the parting look, which ends a command.
+    const bool is_in_log = hooks_.level < kLevelOfFindings;
+    if (is_in_log && CopyShown().BytesShownOf(test) > kMostShownBytesInLog) {
+      return Fail(ErrorKind::kBadInput,
+                  "more of that test's logs has been shown than a cancel of one test can keep at this run's level; "
+                  "cancel the whole run, which keeps it all");
+    }
+    if (!is_in_log && run_.FindNodeOfTest(test)) TRY(save());
     // This has it commit its logged values, so that a debugger can run it as far. A parting look must not wait for
     // that.
     Look(test, {.kind = TestLook::Kind::kEnds, .most_bytes = kChunkBytes});
-    const TestLook look{.kind = TestLook::Kind::kParting, .most_bytes = kMostBytesOfCancelled};
-    std::optional<ViewOfTest> parting = Look(test, look);
-    if (parting && HasJustEnded(*parting)) AwaitResult(run_, test, Clock::now() + kPatienceWithResults);
-    Cancellation left = TRY(Complete(test, std::move(parting).value_or(ViewOfTest())));
-    left.user = user;
-    entry = EntryOf(left);
-    if (!run_.CancelTest(test)) return false;
+    const ViewOfTest parting = std::move(Part(hooks_.look, ListNodes(), test, /*running_tasks=*/1, {})[test]);
+    if (parting.has_just_ended) AwaitResult(run_, test, Clock::now() + kPatienceWithResults);
+    if (has_ended()) return false;
+    Result<Cancellation> left = is_in_log ? LeaveInLog(test, parting) : SaveLeft(test, parting, save);
+    if (!left || !run_.CancelTest(test)) {
+      const MutexLock lock(mutex_);
+      shown_.KeepLeft(test, shown_.NameOf(test), {}, nullptr);
+      return left ? Result<bool>(false) : std::unexpected(left.error());
+    }
+    left->user = user;
+    entry = EntryOf(*left);
   }
   TRY(hooks_.log(CancellationChainOf(test), entry));
   return true;
 }
 
-Result<Cancellation> RunningTests::Complete(std::uint32_t test, ViewOfTest parting) {
-  const MutexLock lock(mutex_);
-  Result<Cancellation> left = shown_.Complete(test, std::move(parting), hooks_.level >= kLevelOfFindings);
-  if (left || left.error().kind != ErrorKind::kBadInput) return left;
-  return Fail(ErrorKind::kBadInput,
-              "more of that test's logs has been shown than a cancel of one test can keep; cancel the whole run, which "
-              "keeps it all");
+// The input log may name only files that any later lead can read.
+Result<Cancellation> RunningTests::SaveLeft(std::uint32_t test, const ViewOfTest& parting, const Save& save) {
+  const ShownText shown = CopyShown();
+  const std::string name = parting.test.empty() ? shown.NameOf(test) : parting.test;
+  const std::shared_ptr<BlobSink> sink = hooks_.store.open_sink();
+  // The test's result will have another copy.
+  const std::uint64_t room_bytes = parting.is_partial() ? hooks_.free_bytes() / 4 : 0;
+  Cancellation left{.view = {.test = name}};
+  left.files = TRY(shown.WriteFilesOf(test, parting, DestinationOf(*sink, room_bytes)));
+  if (left.files.empty()) return left;
+  mutex_.lock();
+  shown_.KeepLeft(test, name, left.files, sink);
+  mutex_.unlock();
+  TRY(save());
+  return left;
+}
+
+Result<Cancellation> RunningTests::LeaveInLog(std::uint32_t test, const ViewOfTest& parting) {
+  const ShownText shown = CopyShown();
+  MemoryBlobs blobs;
+  Cancellation left{.view = {.test = parting.test.empty() ? shown.NameOf(test) : parting.test}};
+  for (const auto& [name, file] : TRY(shown.WriteFilesOf(test, parting, {.sink = blobs}))) {
+    left.view.files[name] = {file.size, TRY(FileReader(blobs, file).ReadAll())};
+  }
+  return left;
 }
 
 Result<> RunningTests::CheckFailures() {
@@ -194,64 +263,76 @@ Result<> RunningTests::CheckFailures() {
   return Fail(ErrorKind::kAbort, "it has reached its --max-failures of {}", most_failures_);
 }
 
-void RunningTests::TakePartingLooks(std::span<const NodeId> nodes, const std::stop_token& stop) {
+void RunningTests::TakePartingLooks(const std::stop_token& stop) {
   if (const MutexLock lock(mutex_); test_count_ == 0 || has_parted_) return;
-  // Also those that are only suspected of having failed, if they have a test.
-  std::set<NodeId> all(nodes.begin(), nodes.end());
-  for (const ChildState& child : run_.Observe().children) {
-    if (const auto node = child.has_ended ? std::nullopt : run_.FindNodeOfTest(child.number)) all.insert(*node);
-  }
-  ViewsOfTests views =
-      Part(hooks_.look, std::vector(all.begin(), all.end()), run_.progress().running, hooks_.level, stop);
+  ViewsOfTests views = Part(hooks_.look, ListNodes(), std::nullopt, run_.progress().running, stop);
   const Clock::time_point give_up = Clock::now() + kPatienceWithResults;
   for (const auto& [test, view] : views) {
-    if (HasJustEnded(view)) AwaitResult(run_, test, give_up, stop);
+    if (view.has_just_ended) AwaitResult(run_, test, give_up, stop);
   }
   KeepParting(std::move(views));
 }
 
-// The first look is quick, and needs no disk. So it is what a test leaves if its whole files cannot be saved.
-ViewsOfTests RunningTests::Part(const LookOn& look, std::span<const NodeId> nodes, std::uint64_t running_tasks,
-                                Level level, const std::stop_token& stop) {
+ViewsOfTests RunningTests::Part(const LookOn& look, std::span<const NodeId> nodes, std::optional<std::uint32_t> only,
+                                std::uint64_t running_tasks, const std::stop_token& stop) {
   const std::uint64_t share = kMostPartingBytes / std::max<std::uint64_t>(running_tasks, 1);
-  ViewsOfTests views = look(nodes, std::nullopt,
-                            {.kind = TestLook::Kind::kParting, .most_bytes = std::min(TestLook::kMostBytes, share)});
-  const auto is_partial = [](const auto& view) { return view.second.is_partial; };
-  if (level < kLevelOfFindings || std::ranges::none_of(views, is_partial)) return views;
-  const Clock::time_point give_up = Clock::now() + kPatienceWithWholeFiles;
+  const TestLook parting{.kind = TestLook::Kind::kParting,
+                         .most_bytes = std::min(TestLook::kMostBytes / (only ? 2 : 1), share)};
+  const auto is_busy = [](const auto& view) { return view.second.is_busy; };
+  ViewsOfTests views;
+  const Clock::time_point give_up = Clock::now() + kPatienceWithCommands;
   for (bool is_waiting = true; is_waiting;) {
-    ViewsOfTests wholes = look(nodes, std::nullopt, {.kind = TestLook::Kind::kWhole});
-    for (auto& [test, view] : wholes) {
-      if (views.contains(test) && views[test].test == view.test) views[test].whole = std::move(view.whole);
-    }
-    is_waiting = std::ranges::any_of(wholes, is_partial) && Clock::now() < give_up && Sleep(100ms, stop);
+    ViewsOfTests latest = look(nodes, only, parting);
+    is_waiting = std::ranges::any_of(latest, is_busy) && Clock::now() < give_up && Sleep(100ms, stop);
+    latest.merge(views);  // Of a node that has fallen silent.
+    views = std::move(latest);
   }
   return views;
 }
 
 void RunningTests::KeepParting(ViewsOfTests views) {
-  std::erase_if(views, [](const auto& view) { return HasJustEnded(view.second); });
+  // A cancelled test has left what its cancellation says.
+  std::erase_if(views, [&](const auto& view) {
+    return view.second.test.empty() || view.first >= test_count_ ||
+           (run_.IsCancelled(view.first) && hooks_.find_cancellation(view.first));
+  });
   const MutexLock lock(mutex_);
   has_parted_ = true;
-  parting_.merge(views);
+  for (const auto& [test, view] : *parting_) views[test] = view;
+  parting_ = std::make_shared<ViewsOfTests>(std::move(views));
 }
 
 bool RunningTests::has_parting() {
   const MutexLock lock(mutex_);
-  return !parting_.empty();
+  return !parting_->empty();
 }
 
-bool RunningTests::has_whole_files() {
-  const MutexLock lock(mutex_);
-  return std::ranges::any_of(parting_, [](const auto& view) { return !view.second.whole.empty(); });
+bool RunningTests::BeginSavingWholeFiles(const Salvage& salvage) {
+  std::set<std::uint32_t> ended;
+  for (const Salvage::Child& child : salvage.ended) ended.insert(child.task.number());
+  std::map<NodeId, TestLook> looks;
+  mutex_.lock();
+  for (const auto& [test, view] : *parting_) {
+    if (hooks_.level < kLevelOfFindings || ended.contains(test) || !view.is_partial()) continue;
+    if (!being_saved_.insert(test).second) continue;
+    TestLook& look = looks.try_emplace(view.node, TestLook{.kind = TestLook::Kind::kSave}).first->second;
+    for (const auto& [name, file] : view.whole) look.wholes[test].push_back(file);
+  }
+  const bool is_any_saved = !being_saved_.empty();
+  mutex_.unlock();
+  const std::vector<std::pair<NodeId, TestLook>> asked(looks.begin(), looks.end());
+  ForEachInParallel(asked.size(), kNodesAskedAtOnce,
+                    [&](std::size_t i) { hooks_.look({&asked[i].first, 1}, std::nullopt, asked[i].second); });
+  return is_any_saved;
 }
 
-Result<> RunningTests::AddTo(Salvage& salvage, ShownText::Destination to) {
-  TRY(AddCancelled(salvage, to.sink));
-  const MutexLock lock(mutex_);
+Result<> RunningTests::AddTo(Salvage& salvage, BlobSink& sink, std::uint64_t room_bytes) {
+  TRY(AddCancelled(salvage, sink));
+  mutex_.lock();
   is_aborted_ = true;
-  parting_.erase(parting_.lower_bound(test_count_), parting_.end());
-  return shown_.AddTo(salvage, parting_, to);
+  const std::shared_ptr<const ViewsOfTests> parting = parting_;
+  mutex_.unlock();
+  return CopyShown().AddTo(salvage, *parting, DestinationOf(sink, room_bytes));
 }
 
 Result<> RunningTests::AddCancelled(Salvage& salvage, BlobSink& sink) {
@@ -265,7 +346,7 @@ Result<> RunningTests::AddCancelled(Salvage& salvage, BlobSink& sink) {
     if (!left) continue;
     numbers.add(test);
     cancelled.push_back({test, 1, Leftover::Verdict::kUnfinished, std::string(kCancelledBy) + left->user});
-    if (left->view.test.empty()) continue;
+    if (left->view.test.empty() || !left->files.empty()) continue;  // Those are among what has been shown.
     std::map<std::string, OutputFile> files;
     TRY(AddFilesOf(*left, left->view.test, TaskId::Root().Child(test), sink, files));
     for (const auto& [name, file] : files) salvage.packed.unpacked.insert(file.contents);

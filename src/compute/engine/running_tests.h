@@ -19,6 +19,7 @@ class RunningTests {
   // The rest of the lead.
   struct Hooks {
     LookOn look;
+    std::function<std::vector<NodeId>()> workers;  // With this node.
     // Begins a chain of the input log with that entry, if there is one; and then waits until the chain is safe.
     std::function<Result<>(const TaskId& chain, const std::optional<LogEntry>&)> log;
     std::function<Result<Bytes>(std::uint32_t test)> read_log;                         // SaveLogOfTest.
@@ -44,26 +45,30 @@ class RunningTests {
   // It may be called as often as one likes, by one thread.
   Result<> CheckFailures();
 
-  // For a run that is being aborted, if possible while the tests on those nodes still run. Only the first call counts.
-  void TakePartingLooks(std::span<const NodeId> nodes, const std::stop_token& stop);
+  // For a run that is being aborted, if possible while its tests still run. Only the first call counts.
+  void TakePartingLooks(const std::stop_token& stop);
   // The same in two steps, for a lead that has no RunningTests yet.
-  static ViewsOfTests Part(const LookOn& look, std::span<const NodeId> nodes, std::uint64_t running_tasks, Level level,
-                           const std::stop_token& stop);
+  static ViewsOfTests Part(const LookOn& look, std::span<const NodeId> nodes, std::optional<std::uint32_t> only,
+                           std::uint64_t running_tasks, const std::stop_token& stop);
   void KeepParting(ViewsOfTests views);
   bool has_parting();
-  // Whether the nodes of some are putting their files in packs.
-  bool has_whole_files();
+  // Has the nodes of the unfinished ones put their whole files in packs. False if none needs that.
+  bool BeginSavingWholeFiles(const Salvage& salvage);
   // Adds to its unfinished tests what those and readers have been shown, and the cancels that have no result yet. No
-  // more of them is shown from then on.
-  Result<> AddTo(Salvage& salvage, ShownText::Destination to);
+  // more of them is shown from then on. Whole files that are in no pack may take `room_bytes` of `sink`.
+  Result<> AddTo(Salvage& salvage, BlobSink& sink, std::uint64_t room_bytes);
 
  private:
   std::optional<ViewOfTest> Look(std::uint32_t test, const TestLook& look);
   Result<TestReply> Show(std::uint32_t test, const TestLook& look, ViewOfTest view, const Save& save);
   Result<std::optional<ShownText::Version>> NoteShown(std::uint32_t test, const TestLook& look, const ViewOfTest& view);
   Result<> LookAhead(std::uint32_t test, const TestLook& look, const ViewOfTest& view, ShownText::Version& version);
-  Result<bool> Cancel(std::uint32_t test, const std::string& user);
-  Result<Cancellation> Complete(std::uint32_t test, ViewOfTest parting);
+  std::vector<NodeId> ListNodes();
+  ShownText::Destination DestinationOf(BlobSink& sink, std::uint64_t room_bytes) const;
+  ShownText CopyShown();
+  Result<bool> Cancel(std::uint32_t test, const std::string& user, const Save& save);
+  Result<Cancellation> SaveLeft(std::uint32_t test, const ViewOfTest& parting, const Save& save);
+  Result<Cancellation> LeaveInLog(std::uint32_t test, const ViewOfTest& parting);
   Result<> AddCancelled(Salvage& salvage, BlobSink& sink);
 
   LedRun& run_;
@@ -78,7 +83,8 @@ class RunningTests {
   bool is_aborted_ GUARDED_BY(mutex_) = false;
   bool has_parted_ GUARDED_BY(mutex_) = false;
   ShownText shown_ GUARDED_BY(mutex_){hooks_.store};
-  ViewsOfTests parting_ GUARDED_BY(mutex_);
+  std::shared_ptr<const ViewsOfTests> parting_ GUARDED_BY(mutex_) = std::make_shared<ViewsOfTests>();
+  std::set<std::uint32_t> being_saved_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine

@@ -108,12 +108,17 @@ Result<> SaveWhatIsLacking(Driver& driver, const std::shared_ptr<Site>& site, co
 }
 
 void SaveFilesOfStoppedTest(Driver& driver, const std::shared_ptr<Site>& site, std::uint32_t test,
-                            std::vector<FileRef> files) {
-  std::erase_if(files, [](const FileRef& file) { return file.size == 0; });
-  driver.services().SaveTask({.run = site->run,
-                              .local = std::make_shared<SiteRun>(driver, site),
-                              .finished = {.task = CancellationChainOf(test), .took = kShortestWorthSaving},
-                              .files = std::move(files)});
+                            std::span<const WholeFile> files) {
+  EndedTask task{.run = site->run,
+                 .local = std::make_shared<SiteRun>(driver, site),
+                 .finished = {.task = CancellationChainOf(test), .took = kShortestWorthSaving}};
+  const auto is_here = [&](const Hash& hash) { return site->cache->Contains(hash); };
+  // A pack leaves out all the files of a task if one of them lacks a blob.
+  for (const WholeFile& file : files) {
+    const Result<std::vector<Hash>> hashes = FileReader(*task.local, file.contents).ListBlobs();
+    if (file.contents.size > 0 && hashes && std::ranges::all_of(*hashes, is_here)) task.files.push_back(file.contents);
+  }
+  driver.services().SaveTask(std::move(task));
 }
 
 KeptSeries::KeptSeries(const std::filesystem::path& folder, CheckpointKeeper* leader)

@@ -2,6 +2,7 @@
 
 #include "compute/engine/site.h"
 #include "execute/task/series_keeper.h"
+#include "execute/task/test_view.h"
 
 namespace tine::engine {
 
@@ -18,7 +19,7 @@ Result<> SaveWhatIsLacking(Driver& driver, const std::shared_ptr<Site>& site, co
 
 // For a test that an abort has stopped on this node. They go into a pack as if some task below it had made them.
 void SaveFilesOfStoppedTest(Driver& driver, const std::shared_ptr<Site>& site, std::uint32_t test,
-                            std::vector<FileRef> files);
+                            std::span<const WholeFile> files);
 
 // The checkpoints of one attempt that may be saved with its run.
 class KeptSeries {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "compute/engine/parting_view.h"
 #include "data/store/blobs_over.h"
 #include "execute/task/test_list.h"
 #include "execute/task/test_text.h"
@@ -14,25 +15,8 @@ namespace {
 // A multiple of a chunk, so that the pieces of a log that is read from its start share their blobs with the whole.
 constexpr std::uint64_t kSealedBytes = 16 * kChunkBytes;
 constexpr std::uint64_t kMostUnsealedBytes = 16 << 20;  // Of all tests together.
-// A cancellation stays in the memory of the lead and of the input log's replicas until the run ends.
-constexpr std::uint64_t kMostBytesOfCancellation = 32 << 20;
 
 bool IsText(const std::string& name) { return name == kStdoutLog || name == kStderrLog; }
-
-// Of a parting look's log, which may lack its middle.
-std::map<std::uint64_t, ByteView> PiecesOf(const ViewOfTest::Part& part) {
-  const ByteView bytes = part.bytes;
-  const std::size_t longest = std::min(TestText::DescribeGap(UINT64_MAX).size(), bytes.size());
-  for (std::size_t note_bytes = TestText::DescribeGap(0).size(); note_bytes <= longest; ++note_bytes) {
-    const std::uint64_t kept = bytes.size() - note_bytes;
-    const std::uint64_t start = kept - kept / 2;
-    if (kept < part.file_bytes &&
-        AsText(bytes.subspan(start, note_bytes)) == TestText::DescribeGap(part.file_bytes - kept)) {
-      return {{0, bytes.first(start)}, {part.file_bytes - kept / 2, bytes.last(kept / 2)}};
-    }
-  }
-  return {{0, bytes}};
-}
 
 std::optional<std::uint64_t> OffsetOf(const TestLook& look, const std::string& name, const ViewOfTest::Part& part) {
   if (part.bytes.empty() || part.bytes.size() > part.file_bytes) return std::nullopt;
@@ -53,6 +37,14 @@ Result<> ShownText::Load(std::span<const ShownPiece> pieces, BlobSource& source)
     if (!ViewOfTest{piece.test_name, {{piece.log, {}}}}.Valid() || piece.test >= TaskId::kSecondTry) {
       return Fail(ErrorKind::kBadInput, "malformed list of shown text");
     }
+    if (piece.offset == ShownPiece::kLeft) {
+      Test& test = tests_[piece.test];
+      test.name = piece.test_name;
+      if (!test.sink_of_left) test.sink_of_left = store_.open_sink();
+      TRY(CopyOutput({TaskId(), piece.bytes}, source, *test.sink_of_left));
+      test.left[piece.log] = piece.bytes;
+      continue;
+    }
     const Bytes bytes = TRY(FileReader(source, piece.bytes).ReadAll());
     Test& test = tests_[piece.test];
     test.name = piece.test_name;
@@ -65,7 +57,12 @@ Result<> ShownText::Load(std::span<const ShownPiece> pieces, BlobSource& source)
 }
 
 Result<std::vector<ShownPiece>> ShownText::Write(const schedule::Indexes& saved_tests, BlobSink& sink) {
-  std::erase_if(tests_, [&](const auto& test) { return boost::icl::contains(saved_tests, test.first); });
+  for (auto& [number, test] : tests_) {
+    if (!boost::icl::contains(saved_tests, number)) continue;
+    test.logs.clear();
+    test.sink.reset();
+  }
+  std::erase_if(tests_, [](const auto& test) { return test.second.logs.empty() && test.second.left.empty(); });
   for (auto& [number, test] : tests_) TRY(Seal(test, /*all=*/false));
   const bool takes_too_much = bytes_in_memory() > kMostUnsealedBytes;
   std::vector<ShownPiece> pieces;
@@ -77,6 +74,7 @@ Result<std::vector<ShownPiece>> ShownText::Write(const schedule::Indexes& saved_
         pieces.push_back({number, test.name, name, offset, file});
       }
     }
+    for (const auto& [name, file] : test.left) pieces.push_back({number, test.name, name, ShownPiece::kLeft, file});
   }
   return pieces;
 }
@@ -103,6 +101,7 @@ std::optional<ShownText::Version> ShownText::Add(std::uint32_t number, const Tes
     Log& log = test.logs[name];
     if (!Agrees(log.pieces, *offset, part.bytes)) log = {};  // The test has written the file again.
     if (!Insert(log.pieces, *offset, part.bytes)) continue;
+    test.left.clear();  // That cancel did not come about. So what is left always has all that was shown.
     test.version = ++last_version_;
     test.is_saved = false;
   }
@@ -138,10 +137,15 @@ std::uint64_t ShownText::FindGap(std::uint32_t test, const std::string& log, std
 
 std::uint64_t ShownText::size_bytes() const {
   std::uint64_t size_bytes = 0;
-  for (const auto& [number, test] : tests_) {
-    for (const auto& [name, log] : test.logs) {
-      for (const auto& [offset, piece] : log.pieces) size_bytes += piece.size();
-    }
+  for (const auto& [number, test] : tests_) size_bytes += BytesShownOf(number);
+  return size_bytes;
+}
+
+std::uint64_t ShownText::BytesShownOf(std::uint32_t test) const {
+  std::uint64_t size_bytes = 0;
+  if (!tests_.contains(test)) return 0;
+  for (const auto& [name, log] : tests_.at(test).logs) {
+    for (const auto& [offset, piece] : log.pieces) size_bytes += piece.size();
   }
   return size_bytes;
 }
@@ -156,29 +160,16 @@ std::uint64_t ShownText::bytes_in_memory() const {
   return size_bytes;
 }
 
-Result<Cancellation> ShownText::Complete(std::uint32_t number, ViewOfTest parting, bool may_compress) const {
-  Cancellation left{.view = {.test = parting.test, .files = parting.files}};
-  const auto shown = tests_.find(number);
-  if (shown == tests_.end()) return left;
-  left.view.test = shown->second.name;
-  std::uint64_t room_bytes = kMostBytesOfCancellation;
-  for (const auto& [name, log] : shown->second.logs) {
-    const auto read = [&](const TakeBytes& take) { return ReadWith(log.pieces, parting, name, take); };
-    left.view.files.erase(name);
-    if (may_compress && EndOf(log.pieces) >= kSealedBytes) {
-      room_bytes -= (left.long_logs[name] = TRY(CompressLog(read, room_bytes))).size();
-      continue;
-    }
-    ViewOfTest::Part& part = left.view.files[name];
-    TRY(read([&](ByteView bytes) -> Result<> {
-      if (bytes.size() > room_bytes) return Fail(ErrorKind::kBadInput, "it is too long");
-      room_bytes -= bytes.size();
-      Append(part.bytes, bytes);
-      return {};
-    }));
-    part.file_bytes = part.bytes.size();
-  }
-  return left;
+void ShownText::KeepLeft(std::uint32_t number, std::string name, Files files, std::shared_ptr<BlobSink> sink) {
+  Test& test = tests_[number];
+  test.name = std::move(name);
+  test.left = std::move(files);
+  test.sink_of_left = std::move(sink);
+}
+
+Result<ShownText::Files> ShownText::WriteFilesOf(std::uint32_t test, const ViewOfTest& parting, Destination to) const {
+  PackedFiles none;
+  return WriteFilesOf(test, parting, none, to.sink, to);
 }
 
 Result<> ShownText::AddTo(Salvage& salvage, const ViewsOfTests& parting, Destination to) const {
@@ -195,8 +186,8 @@ Result<> ShownText::AddTo(Salvage& salvage, const ViewsOfTests& parting, Destina
   for (const std::uint32_t number : stopped) {
     // What was shown of one that has ended is used only if its own files turn out to be lost.
     const ViewOfTest& view = !ended.contains(number) && parting.contains(number) ? parting.at(number) : none;
-    const std::string& test = tests_.contains(number) ? tests_.at(number).name : view.test;
-    std::map<std::string, FileRef> files = TRY(WriteFilesOf(number, view, salvage, memory, to));
+    const std::string test = view.test.empty() ? NameOf(number) : view.test;
+    Files files = TRY(WriteFilesOf(number, view, salvage.packed, memory, to));
     std::erase_if(files, [&](const auto& file) {
       return ended.contains(number) && !IsText(file.first) &&
              !ended.at(number)->files.contains(fmt::format("{}/{}", test, file.first));
@@ -212,53 +203,75 @@ Result<> ShownText::AddTo(Salvage& salvage, const ViewsOfTests& parting, Destina
 }
 
 // Whatever goes straight to the record's sink is noted as saved, so that no lack of room can leave it out later.
-Result<std::map<std::string, FileRef>> ShownText::WriteFilesOf(std::uint32_t number, const ViewOfTest& parting,
-                                                               Salvage& salvage, BlobSink& memory,
-                                                               Destination& to) const {
-  std::map<std::string, FileRef> files;
-  std::multimap<std::pair<bool, std::uint64_t>, std::string> wholes;  // Its text first, and then the smallest.
-  for (const auto& [name, file] : parting.whole) wholes.emplace(std::pair(!IsText(name), file.size), name);
-  for (const auto& [order, name] : wholes) {
-    const FileRef& file = parting.whole.at(name);
-    if (const Log* log = Find(number, name); log != nullptr && EndOf(log->pieces) > file.size) continue;
-    if (!salvage.packed.Has(file)) {
-      if (file.size > to.room_bytes || !CopyOutput({TaskId::Root().Child(number), file}, *salvage.blobs, to.sink))
-        continue;
-      to.room_bytes -= file.size;
-      salvage.packed.unpacked.insert(file);
+Result<ShownText::Files> ShownText::WriteFilesOf(std::uint32_t number, const ViewOfTest& parting, PackedFiles& packed,
+                                                 BlobSink& rest, Destination& to) const {
+  const Test none;
+  const Test& test = tests_.contains(number) ? tests_.at(number) : none;
+  std::set<std::tuple<bool, std::uint64_t, std::string>> names;  // Its text first, and then the smallest.
+  for (const auto& [name, file] : parting.whole) names.emplace(!IsText(name), file.contents.size, name);
+  for (const auto& [name, part] : parting.files) names.emplace(true, UINT64_MAX, name);
+  for (const auto& [name, log] : test.logs) names.emplace(true, UINT64_MAX, name);
+  for (const auto& [name, file] : test.left) names.emplace(true, UINT64_MAX, name);
+  Files files;
+  for (const auto& [is_other, size, name] : names) {
+    if (files.contains(name)) continue;
+    Pieces shown = test.logs.contains(name) ? test.logs.at(name).pieces : Pieces();
+    const ViewOfTest::Part* part = parting.files.contains(name) ? &parting.files.at(name) : nullptr;
+    const WholeFile* whole = size != UINT64_MAX && !parting.HasAllOf(name) ? &parting.whole.at(name) : nullptr;
+    if (part != nullptr && !Agrees(shown, *part)) {
+      // A file can be written again. Text cannot, so then the look is of an earlier attempt, which had logged nothing.
+      const bool is_stale = IsText(name) || parting.is_old;
+      is_stale ? void((part = nullptr, whole = nullptr)) : shown.clear();
     }
-    files[name] = file;
-  }
-  if (const auto shown = tests_.find(number); shown != tests_.end()) {
-    for (const auto& [name, log] : shown->second.logs) {
-      if (files.contains(name)) continue;
+    std::optional<FileRef> file =
+        whole != nullptr ? WriteWhole(number, parting, *whole, shown, packed, to) : std::nullopt;
+    const auto left = test.left.find(name);
+    if (!file && left != test.left.end() && (part == nullptr || left->second.size >= part->file_bytes)) {
+      if (!packed.Has(left->second)) TRY(CopyOutput({TaskId(), left->second}, *store_.source, to.sink));
+      packed.unpacked.insert(*(file = left->second));
+    }
+    if (!file && shown.empty() && part != nullptr) file = TRY(WriteFile(rest, part->bytes));
+    if (!file && !shown.empty()) {
+      for (const auto& [offset, bytes] : part != nullptr ? PiecesOf(*part) : decltype(PiecesOf(*part))()) {
+        Insert(shown, offset, bytes);
+      }
       FileWriter writer(to.sink);
-      TRY(ReadWith(log.pieces, parting, name, std::bind_front(&FileWriter::Append, &writer)));
-      salvage.packed.unpacked.insert(files[name] = TRY(std::move(writer).Finish()));
+      TRY(ReadFrom(shown, 0, std::bind_front(&FileWriter::Append, &writer)));
+      packed.unpacked.insert(*(file = TRY(std::move(writer).Finish())));
     }
-  }
-  for (const auto& [name, part] : parting.files) {
-    if (!files.contains(name)) files[name] = TRY(WriteFile(memory, part.bytes));
+    if (file) files[name] = *file;
   }
   return files;
 }
 
-Result<> ShownText::ReadWith(Pieces pieces, const ViewOfTest& parting, const std::string& name,
-                             const TakeBytes& take) const {
-  if (const auto part = parting.files.find(name); part != parting.files.end()) {
-    std::map<std::uint64_t, ByteView> last = PiecesOf(part->second);
-    const bool agrees =
-        std::ranges::all_of(last, [&](const auto& one) { return Agrees(pieces, one.first, one.second); });
-    // A file can be written again. Text cannot, so then the look is of an earlier attempt, which had logged nothing.
-    if (!agrees) IsText(name) ? last.clear() : pieces.clear();
-    for (const auto& [offset, bytes] : last) Insert(pieces, offset, bytes);
-  }
-  for (std::uint64_t end = 0; const auto& [offset, piece] : pieces) {
+std::optional<FileRef> ShownText::WriteWhole(std::uint32_t test, const ViewOfTest& parting, const WholeFile& file,
+                                             const Pieces& shown, PackedFiles& packed, Destination& to) const {
+  const std::uint64_t size = file.contents.size;
+  if (EndOf(shown) <= size && packed.Has(file.contents)) return file.contents;
+  if (size > to.room_bytes) return std::nullopt;
+  FileWriter writer(to.sink);
+  const TakeBytes append = std::bind_front(&FileWriter::Append, &writer);
+  if (!to.read(test, parting, file, append) || FileWriter(writer).Finish() != file.contents) return std::nullopt;
+  if (!ReadFrom(shown, size, append)) return std::nullopt;
+  const Result<FileRef> written = std::move(writer).Finish();
+  if (!written) return std::nullopt;
+  to.room_bytes -= size;
+  return *packed.unpacked.insert(*written).first;
+}
+
+Result<> ShownText::ReadFrom(const Pieces& pieces, std::uint64_t end, const TakeBytes& take) const {
+  for (const auto& [offset, piece] : pieces) {
+    if (offset + piece.size() <= end) continue;
     if (offset > end) TRY(take(AsBytes(TestText::DescribeGap(offset - end))));
-    TRY(piece.bytes.empty() ? FileReader(*store_.source, piece.sealed).ForEachChunk(take) : take(piece.bytes));
+    const Bytes sealed = TRY(FileReader(*store_.source, piece.sealed).ReadAll());
+    TRY(take(ByteView(piece.bytes.empty() ? sealed : piece.bytes).subspan(end - std::min(end, offset))));
     end = offset + piece.size();
   }
   return {};
+}
+
+bool ShownText::Agrees(const Pieces& pieces, const ViewOfTest::Part& part) const {
+  return std::ranges::all_of(PiecesOf(part), [&](const auto& one) { return Agrees(pieces, one.first, one.second); });
 }
 
 std::uint64_t ShownText::FindGap(const Pieces& pieces, std::uint64_t offset) {

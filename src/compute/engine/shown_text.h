@@ -1,16 +1,18 @@
 #pragma once
 
 #include "compute/schedule/indexes.h"
-#include "execute/task/cancelled_test.h"
+#include "execute/task/test_view.h"
 #include "runs/run/publication.h"
 
 namespace tine {
 
 // All that readers have been shown of the logs of tests that have not ended. It is saved with the run's progress. Only
-// the latest bytes are in memory. See journal/live-tests.md. Not thread-safe.
+// the latest bytes are in memory. Cancelled tests' files are saved with it. See journal/live-tests.md. Not thread-safe.
 class ShownText {
  public:
   using Version = std::uint64_t;
+  using Files = std::map<std::string, FileRef>;  // By name in a test's folder.
+  using TakeBytes = std::function<Result<>(ByteView)>;
   // Where the rest is. Each test gets a sink, which it drops once its result is saved. `source` reads them all.
   struct Store {
     std::function<std::shared_ptr<BlobSink>()> open_sink;
@@ -37,17 +39,24 @@ class ShownText {
   std::uint64_t size_bytes() const;
   std::uint64_t bytes_in_memory() const;
 
-  // What a test that is cancelled by itself leaves: its parting look, and all that has been shown. kBadInput if that is
-  // too much for the input log.
-  Result<Cancellation> Complete(std::uint32_t test, ViewOfTest parting, bool may_compress) const;
-
-  // Where an aborted run's record is written. That may take so much of whole files that are only in `Salvage::blobs`.
+  // Where the files of stopped tests are written.
   struct Destination {
     BlobSink& sink;
+    // It may take so much of whole files that are in no pack, which it then has to `read` from their nodes.
     std::uint64_t room_bytes = 0;
+    std::function<Result<>(std::uint32_t test, const ViewOfTest&, const WholeFile&, const TakeBytes&)> read;
   };
+  // What one test leaves: all that its node has of it, and all that has been shown. Nothing of it is lost for want of
+  // room, but what is only in `parting.whole`.
+  Result<Files> WriteFilesOf(std::uint32_t test, const ViewOfTest& parting, Destination to) const;
   // The same for each unfinished test of an aborted run. It uses the whole files that `salvage.packed` has.
   Result<> AddTo(Salvage& salvage, const ViewsOfTests& parting, Destination to) const;
+
+  // For a cancel of the test: they are in `sink`, one of its store's, and are saved from now on. None forgets those.
+  void KeepLeft(std::uint32_t test, std::string name, Files files, std::shared_ptr<BlobSink> sink);
+  // Empty if nothing of it has been shown.
+  std::string NameOf(std::uint32_t test) const { return tests_.contains(test) ? tests_.at(test).name : ""; }
+  std::uint64_t BytesShownOf(std::uint32_t test) const;
 
  private:
   struct Piece {
@@ -66,6 +75,9 @@ class ShownText {
     std::shared_ptr<BlobSink> sink;
     Version version = 0;
     bool is_saved = true;
+    // Until the run ends, since the test's result may have to be made again.
+    Files left;
+    std::shared_ptr<BlobSink> sink_of_left;
   };
 
   static std::uint64_t FindGap(const Pieces& pieces, std::uint64_t offset);
@@ -74,10 +86,15 @@ class ShownText {
   static bool Insert(Pieces& pieces, std::uint64_t offset, ByteView bytes);
   bool Agrees(const Pieces& pieces, std::uint64_t offset, ByteView bytes) const;
   Result<> Seal(Test& test, bool all);
-  // The log, with what a parting look has of it, and a note in place of each gap.
-  Result<> ReadWith(Pieces pieces, const ViewOfTest& parting, const std::string& name, const TakeBytes& take) const;
-  Result<std::map<std::string, FileRef>> WriteFilesOf(std::uint32_t test, const ViewOfTest& parting, Salvage& salvage,
-                                                      BlobSink& memory, Destination& to) const;
+  bool Agrees(const Pieces& pieces, const ViewOfTest::Part& part) const;
+  // Those from `end` on, with a note in place of each gap.
+  Result<> ReadFrom(const Pieces& pieces, std::uint64_t end, const TakeBytes& take) const;
+  // Nothing, if there is no room for the whole file or it cannot be read.
+  std::optional<FileRef> WriteWhole(std::uint32_t test, const ViewOfTest& parting, const WholeFile& file,
+                                    const Pieces& shown, PackedFiles& packed, Destination& to) const;
+  // What has not been shown and is not whole goes to `rest`.
+  Result<Files> WriteFilesOf(std::uint32_t test, const ViewOfTest& parting, PackedFiles& packed, BlobSink& rest,
+                             Destination& to) const;
   const Log* Find(std::uint32_t test, const std::string& log) const;
 
   Store store_;

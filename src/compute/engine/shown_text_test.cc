@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "compute/engine/parting_view.h"
 #include "data/store/blobs_over.h"
 #include "data/store/memory_blobs.h"
 #include "execute/task/test_text.h"
@@ -45,12 +46,23 @@ class ShownTextTest : public testing::Test {
 
   // A cancel of the test and an abort of its run must leave the same.
   std::string Kept(const ShownText& shown, const ViewOfTest& parting, const std::string& log = kLog) {
-    std::map<std::string, OutputFile> files;
-    EXPECT_TRUE(AddFilesOf(shown.Complete(0, parting, /*may_compress=*/true).value(), "t", {}, *store_, files));
+    const auto read = [&](std::uint32_t /*test*/, const ViewOfTest& /*view*/, const WholeFile& file,
+                          const ShownText::TakeBytes& take) {
+      return FileReader(on_node_, file.contents).ForEachChunk(take);
+    };
+    const ShownText::Destination to{*store_, UINT64_MAX, read};
+    const FileRef file = shown.WriteFilesOf(0, parting, to).value().at(log);
     Salvage salvage{.blobs = std::make_unique<BlobsOver>(store_)};
-    EXPECT_TRUE(shown.AddTo(salvage, {{0, parting}}, {.sink = *store_}));
-    EXPECT_EQ(salvage.files_of_unfinished.at("t/" + log).contents, files.at("t/" + log).contents);
-    return TextOf(files.at("t/" + log).contents, *store_);
+    EXPECT_TRUE(shown.AddTo(salvage, {{0, parting}}, to));
+    EXPECT_EQ(salvage.files_of_unfinished.at("t/" + log).contents, file);
+    return TextOf(file, *store_);
+  }
+
+  // What a node that has so much of the log says.
+  ViewOfTest PartingOf(std::string_view text, std::uint64_t room_bytes, const std::string& log = kLog) {
+    ViewOfTest view{.test = "t", .whole = {{log, {WriteFile(on_node_, AsBytes(text)).value(), {}, /*is_log=*/true}}}};
+    AddPartingBytes(view, room_bytes, on_node_);
+    return view;
   }
 
   std::uint64_t SavedBytes(ShownText& shown, const schedule::Indexes& saved_tests = {}) {
@@ -60,6 +72,7 @@ class ShownTextTest : public testing::Test {
   }
 
   std::shared_ptr<MemoryBlobs> store_ = std::make_shared<MemoryBlobs>();
+  MemoryBlobs on_node_;
 };
 
 // Each byte that is `known`, and a note for each gap.
@@ -105,6 +118,11 @@ TEST_F(ShownTextTest, AStoppedTestKeepsEveryByteThatWasShownOrIsInItsPartingLook
     const ViewOfTest parting =
         reached == 0 ? ViewOfTest() : ViewOf(kLog, reached, WithoutMiddle(text.substr(0, reached), room));
     EXPECT_TRUE(Kept(shown, parting) == KnownOf(text, known));
+    // A node that names its whole files gives those same bytes, and then the rest.
+    const ViewOfTest whole = PartingOf(text.substr(0, reached), room);
+    EXPECT_TRUE(reached == 0 || whole.files.at(kLog).bytes == parting.files.at(kLog).bytes);
+    known.add(schedule::Interval(0, reached));
+    EXPECT_TRUE(Kept(shown, whole) == KnownOf(text, known));
   }
 }
 
@@ -154,6 +172,24 @@ TEST_F(ShownTextTest, AFileThatWasWrittenAgainIsNeverMixedWithWhatItHad) {
   EXPECT_EQ(Kept(shown, ViewOf("sim.log", 3, "new"), "sim.log"), "new");
   Show(shown, 0, "second", 0, 6, "sim.log");
   EXPECT_EQ(Kept(shown, {}, "sim.log"), "second");
+}
+
+TEST_F(ShownTextTest, AnEarlierAttemptsFileDoesNotReplaceWhatALaterOneShowed) {
+  ShownText shown = Fresh();
+  Show(shown, 0, "later", 0, 5, "sim.log");
+  ViewOfTest parting = PartingOf("an earlier text", 4, "sim.log");
+  EXPECT_EQ(Kept(shown, parting, "sim.log"), "an earlier text");
+  parting.is_old = true;
+  EXPECT_EQ(Kept(shown, parting, "sim.log"), "later");
+}
+
+TEST_F(ShownTextTest, WhatACancelledTestLeftOutlastsItsLeadAndItsResult) {
+  ShownText shown = Fresh();
+  Show(shown, 0, "all of it", 0, 3);
+  shown.KeepLeft(0, "t", {{kLog, WriteFile(*store_, AsBytes("all of it")).value()}}, store_);
+  ShownText of_next_lead = Fresh();
+  ASSERT_TRUE(of_next_lead.Load(shown.Write(schedule::Indexes(0), *store_).value(), *store_));
+  EXPECT_EQ(Kept(of_next_lead, {}), "all of it");
 }
 
 TEST_F(ShownTextTest, ManyTestsTakeLittleMemoryAndThoseThatAreSavedNoRoom) {

@@ -12,7 +12,7 @@
 #include "compute/engine/recent_reads.h"
 #include "compute/engine/saved_tasks.h"
 #include "compute/engine/spill_relief.h"
-#include "compute/engine/stopped_tests.h"
+#include "compute/engine/tests_on_node.h"
 #include "compute/schedule/ticket.h"
 #include "execute/task/runner.h"
 
@@ -33,7 +33,7 @@ struct Site {
   std::atomic<std::uint64_t> received_bytes = 0;
   RecentReads recent_reads;
   LastCommits last_commits;
-  StoppedTests stopped_tests;
+  TestsOnNode tests;
   std::weak_ptr<SavedTasks> saved;  // On the lead. Under the driver's lock.
 
   std::mutex context_mutex;

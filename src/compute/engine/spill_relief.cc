@@ -1,14 +1,19 @@
 #include "compute/engine/spill_relief.h"
 
 #include <numeric>
+#include <set>
 
 #include "base/error_code.h"
+#include "execute/task/merged_blocks.h"
 
 namespace tine::engine {
 namespace {
 
 // A test that has spilled less than this share of --memory says more of the disk than of itself.
 constexpr std::uint64_t kShareOfMemoryWorthBlaming = 4;
+constexpr std::uint64_t kShareOfSpillSpared = 8;
+constexpr std::uint64_t kLeastBytesSpared = 4 << 20;
+constexpr std::chrono::seconds kLongestLeaving{5};
 
 }  // namespace
 
@@ -31,7 +36,23 @@ SpillRelief::Member::Member(SpillRelief& relief, std::uint32_t test, std::functi
 SpillRelief::Member::~Member() {
   const MutexLock lock(relief_.mutex_);
   relief_.members_.erase(place_);
-  if (verdict_) relief_.cache_.RetireAllOf(maker_);  // What it made while it was stopping.
+  const auto is_leaving_too = [&](const Member* other) { return other->maker_ == maker_ && other->verdict_; };
+  if (verdict_ && std::ranges::none_of(relief_.members_, is_leaving_too)) relief_.cache_.RetireAllOf(maker_);
+}
+
+void SpillRelief::Member::Spare(const std::map<std::string, WholeFile>& files) const {
+  relief_.mutex_.lock();
+  std::uint64_t room_bytes = std::max(spilled_bytes_ / kShareOfSpillSpared, kLeastBytesSpared);
+  relief_.mutex_.unlock();
+  std::set<std::pair<bool, FileRef>> ordered;
+  for (const auto& [name, file] : files) ordered.emplace(!file.is_log, file.contents);
+  CachedBlocks blobs(relief_.cache_);
+  for (const auto& [is_other, file] : ordered) {
+    const auto hashes = file.size <= room_bytes ? FileReader(blobs, file).ListBlobs() : std::vector<Hash>();
+    if (!hashes || hashes->empty()) continue;
+    room_bytes -= file.size;
+    for (const Hash& hash : *hashes) relief_.cache_.NoteMaker(hash, RunCache::Maker::kSeveral);
+  }
 }
 
 Result<> SpillRelief::Member::Check() const {
@@ -43,8 +64,24 @@ SpillRelief::SpillRelief(RunCache& cache) : cache_(cache) {
   cache.set_relieve(std::bind_front(&SpillRelief::Relieve, this));
 }
 
+bool SpillRelief::IsAnyLeaving() const {
+  const auto now = std::chrono::steady_clock::now();
+  return std::ranges::any_of(
+      members_, [&](const Member* member) { return member->verdict_ && now < member->stopped_at_ + kLongestLeaving; });
+}
+
 bool SpillRelief::Relieve(const Error& why) {
+  const auto is_own_stopped = [](const Member* member) {
+    return member->verdict_ && member->thread_ == std::this_thread::get_id();
+  };
   const MutexLock lock(mutex_);
+  while (true) {
+    if (std::ranges::any_of(members_, is_own_stopped)) return false;
+    if (!IsAnyLeaving()) break;
+    mutex_.unlock();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    mutex_.lock();
+  }
   if (members_.empty()) return false;
   if (cache_.CheckRoomOnDisk()) return true;  // Another thread has seen to it.
   std::map<RunCache::Maker, std::uint64_t> spilled = cache_.SpilledBytesByMaker();
@@ -74,9 +111,10 @@ bool SpillRelief::Relieve(const Error& why) {
   for (Member* member : members_) {
     if (member->maker_ != tests[place]) continue;
     member->verdict_ = verdict;
+    member->stopped_at_ = std::chrono::steady_clock::now();
+    member->spilled_bytes_ = sizes[place];
     member->stop_();
   }
-  cache_.RetireAllOf(tests[place]);
   return true;
 }
 

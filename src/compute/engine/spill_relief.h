@@ -2,9 +2,11 @@
 
 #include <functional>
 #include <list>
+#include <thread>
 
 #include "base/mutex.h"
 #include "data/store/cache.h"
+#include "execute/task/test_view.h"
 
 namespace tine::engine {
 
@@ -23,6 +25,8 @@ class SpillRelief {
     void OnMade(const Hash& hash) const { relief_.cache_.NoteMaker(hash, maker_); }
     // Fails for good once it has been stopped, with kUnavailable.
     Result<> Check() const;
+    // Once it has been stopped: those files stay, logs first, as far as they are a small part of what it has spilled.
+    void Spare(const std::map<std::string, WholeFile>& files) const;
 
    private:
     friend SpillRelief;
@@ -30,15 +34,21 @@ class SpillRelief {
     SpillRelief& relief_;
     const RunCache::Maker maker_;
     const std::function<void()> stop_;
-    std::optional<Error> verdict_;  // Under the relief's mutex.
+    const std::thread::id thread_ = std::this_thread::get_id();
+    // These three are under the relief's mutex.
+    std::optional<Error> verdict_;
+    std::chrono::steady_clock::time_point stopped_at_;
+    std::uint64_t spilled_bytes_ = 0;  // Then.
     std::list<Member*>::iterator place_;
   };
 
   explicit SpillRelief(RunCache& cache);
 
  private:
-  // False if no running test is worth stopping.
+  // False if no running test is worth stopping, or if this thread's own has been.
   bool Relieve(const Error& why);
+  // A test that has been stopped has a moment in which to leave its files, before all that it has made is freed.
+  bool IsAnyLeaving() const REQUIRES(mutex_);
 
   RunCache& cache_;
   Mutex mutex_;

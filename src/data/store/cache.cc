@@ -320,6 +320,8 @@ Result<Hash> RunCache::Put(ByteView bytes, Position position) {
   return state_->Put(bytes, /*made=*/true, position);
 }
 
+Result<Hash> RunCache::PutEvenIfFull(ByteView bytes) { return state_->Put(bytes, /*made=*/true, /*position=*/{}); }
+
 Result<Hash> RunCache::PutCopy(ByteView bytes) { return state_->Put(bytes, /*made=*/false, /*position=*/{}); }
 
 bool RunCache::Contains(const Hash& hash) const {

@@ -57,6 +57,8 @@ class RunCache : public BlobSink {
   // For a blob that was made here. Fails once the run has spilled too much for its disk.
   Result<Hash> Put(ByteView bytes) override { return Put(bytes, /*position=*/{}); }
   Result<Hash> Put(ByteView bytes, Position position);
+  // For the little that a task which has been stopped still has to put.
+  Result<Hash> PutEvenIfFull(ByteView bytes);
   // For one that can be fetched again. It is dropped rather than spilled.
   Result<Hash> PutCopy(ByteView bytes);
   bool Contains(const Hash& hash) const;

@@ -27,7 +27,7 @@ target_sources(tine_task PRIVATE pass_pattern.cc plusargs.cc variables.cc)
 target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
 
 # Looking at a running test, and cancelling it.
-target_sources(tine_task PRIVATE attempt_looks.cc cancelled_test.cc test_window.cc unfinished_files.cc)
+target_sources(tine_task PRIVATE attempt_looks.cc cancelled_test.cc test_view.cc test_window.cc unfinished_files.cc)
 find_package(zstd REQUIRED)
 target_link_libraries(tine_task PRIVATE zstd::libzstd_shared)
 

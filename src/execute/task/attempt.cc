@@ -49,6 +49,12 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
 
 Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from) && {
   keeper_ = keeper;
+  Result<TaskResult> result = RunToEnd(from);
+  if (!result) LeaveFiles(/*is_resumed=*/from != nullptr);
+  return result;
+}
+
+Result<TaskResult> Attempt::RunToEnd(const Resumption* from) {
   if (const auto kept = host_.MayRunInline() ? stage_.context.inline_results->TakeResultOf(id_) : nullptr;
       kept && kept->first_digest == memory_.digest()) {
     if (std::optional<TaskResult> result = TRY(kept->ToTaskResult(task_, memory_.workspace())))
@@ -65,16 +71,16 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   if (from == nullptr) TRY(StartTest());
   if (from == nullptr) BeginInspection(/*is_resumed=*/false);
   OpenWindow();
-  stage_.sandbox->set_wants_stop(
-      [this] { return IsCheckpointDue(/*is_last=*/false) || host_.IsParked() || IsLookedAt(); });
+  stage_.sandbox->set_wants_stop([this] {
+    return IsCheckpointDue(/*is_last=*/false) || host_.IsParked() || IsLookedAt() || stage_.stop.stop_requested();
+  });
   std::optional<Stop> stop;
   if (!ended_) stop = TRY(from != nullptr ? Resume(*from) : Enter());
   while (stop) {
     if (host_.IsParked()) stop = TRY(StandStill(*std::move(stop)));
-    Result<std::optional<Stop>> next = Dispatch(TRY(CheckpointIfDue(TRY(AnswerLooks(*std::move(stop))))));
-    if (!next) LeaveLastWords(next.error());
-    stop = TRY(std::move(next));
+    stop = TRY(Dispatch(TRY(CheckpointIfDue(TRY(AnswerLooks(*std::move(stop)))))));
   }
+  latest_ = Latest::kAllTaken;
   ExplainFailedBoot();
 
   if (result_.outcome != Outcome::kNeedsHeap) {
@@ -103,6 +109,7 @@ Result<Stop> Attempt::Enter() {
   }
   const abi::Descriptor& program = stage_.context.program->descriptor();
   const Address stack_top = abi::StackAt(id_.depth()).end;
+  latest_ = Latest::kInMemory;
   return task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,
                                             test_.is_test() ? abi::kTestIndex : task_.fork->first_index + task_.index)
                     : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0);
@@ -172,6 +179,7 @@ Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
   rollback_.Abandon();
   TRY(stage_.pager.Protect({{0, abi::kMemoryLimit}, abi::Access::kAll}));  // Its text may lie under one.
   const abi::Descriptor& program = stage_.context.program->descriptor();
+  latest_ = Latest::kInMemory;
   return Next(stage_.sandbox->Enter(program.on_fault, program.fault_stack_top, 0, 0));
 }
 
@@ -187,6 +195,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
   if (ended_) return std::nullopt;
   TRY(WatchTimeout());
   KeepTimerRunning();
+  latest_ = Latest::kInMemory;
   return Next(stage_.sandbox->Return(value));
 }
 

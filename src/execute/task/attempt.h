@@ -33,6 +33,8 @@ class Attempt {
  private:
   std::uint64_t rules_version() const { return stage_.context.program->descriptor().rules_version; }
 
+  Result<TaskResult> RunToEnd(const Resumption* from);
+
   // Each runs the task to its first stop.
   Result<Stop> Enter();
   Result<Stop> Resume(const Resumption& from);
@@ -121,8 +123,8 @@ class Attempt {
   Result<Stop> AnswerLooks(Stop stop);
   Result<ViewOfTest> View(const TestLook& look);
   Result<ViewOfTest> ViewEnded(const TestLook& look);
-  // For an attempt that fails by itself.
-  void LeaveLastWords(const Error& why);
+  // For an attempt that ends with no result.
+  void LeaveFiles(bool is_resumed);
 
   // In attempt_coverage.cc: the parts of the root, and of a task that sums.
   Result<> SumCoverage(ByteView reports_of_tests);
@@ -158,7 +160,11 @@ class Attempt {
 
   bool is_outbox_open_ = false;
   OutboxContents outbox_;
-  std::size_t previewed_bytes_ = 0;  // Of the text that is there.
+  // Where the latest of what the task has written is, should the attempt fail just now.
+  enum class Latest : std::uint8_t { kNotStarted, kInMemory, kBeingTaken, kOutboxTaken, kAllTaken };
+  Latest latest_ = Latest::kNotStarted;
+  std::map<std::string, std::uint64_t> text_ends_;  // kBeingTaken: from before `outbox_`.
+  std::size_t previewed_bytes_ = 0;                 // Of the text that is there.
   std::chrono::steady_clock::time_point next_preview_;
   ClockLease clock_{guest_, *stage_.sandbox, host_};
 
@@ -182,7 +188,7 @@ class Attempt {
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, file_calls_, children_,
                      rollback_, tools_, pacer_, text_held_until_, ended_, has_tried_inline_, keeper_, work_, test_,
                      cpu_clock_then_, outbox_, previewed_bytes_, next_preview_, clock_, position_reader_, progress_,
-                     thread_clock_then_, window_))
+                     thread_clock_then_, window_, latest_, text_ends_))
 };
 
 }  // namespace tine

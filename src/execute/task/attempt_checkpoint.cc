@@ -152,6 +152,7 @@ Result<Stop> Attempt::Resume(const Resumption& from) {
   TRY(WatchTimeout());
   KeepTimerRunning();
   BeginInspection(/*is_resumed=*/true);
+  latest_ = Latest::kInMemory;
   return stage_.sandbox->ContinueFrom(processor);
 }
 

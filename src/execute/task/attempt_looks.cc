@@ -1,6 +1,4 @@
 // What an attempt at a test shows of itself while it runs.
-#include "base/error_code.h"
-#include "base/wakeup.h"
 #include "execute/task/attempt.h"
 #include "execute/task/test_window.h"
 #include "execute/task/unfinished_files.h"
@@ -9,13 +7,40 @@ namespace tine {
 namespace {
 
 // A stripped program shows none.
-Result<std::optional<OutboxContents::Text>> ReadUnsentText(const Program& program, const GuestMemory& guest) {
+template <class T>
+Result<std::optional<T>> ReadVariable(const Program& program, const GuestMemory& guest, std::string_view name) {
   const auto& symbols = program.elf().symbols;
-  const auto symbol = std::ranges::find(symbols, abi::kUnsentTextSymbol, &ElfFile::Symbol::name);
+  const auto symbol = std::ranges::find(symbols, name, &ElfFile::Symbol::name);
   if (symbol == symbols.end()) return std::nullopt;
-  const auto unsent = TRY(guest.Read<abi::UnsentText>(symbol->address));
-  if (unsent.size > sizeof unsent.bytes || unsent.stream > abi::Stream::kLast) return std::nullopt;
-  return OutboxContents::Text{unsent.stream, ToBytes(AsBytes({unsent.bytes, unsent.size}))};
+  return TRY(guest.Read<T>(symbol->address));
+}
+
+Result<> ReadUnsentText(const Program& program, const GuestMemory& guest, OutboxContents::Text& text) {
+  const auto unsent = TRY(ReadVariable<abi::UnsentText>(program, guest, abi::kUnsentTextSymbol));
+  if (!unsent || unsent->size > sizeof unsent->bytes || unsent->stream > abi::Stream::kLast) return {};
+  text = {unsent->stream, ToBytes(AsBytes({unsent->bytes, unsent->size}))};
+  return {};
+}
+
+Result<> AddMappings(const Program& program, const GuestMemory& guest, UnfinishedFiles& files) try {
+  const auto table = TRY(ReadVariable<abi::Array<abi::MappedOutput>>(program, guest, abi::kMappedOutputsSymbol));
+  if (!table) return {};
+  for (const abi::MappedOutput& mapped : TRY(guest.Read(*table))) {
+    const auto read = [&guest, start = mapped.pages.address](std::uint64_t offset,
+                                                             std::uint64_t size) -> Result<Bytes> {
+      try {
+        Bytes bytes(size);
+        TRY(guest.ReadInto(start + offset, bytes));
+        return bytes;
+      } catch (const TaskFault& fault) {
+        return Fail(ErrorKind::kBadInput, "{}", fault.reason);
+      }
+    };
+    files.AddMapping(TRY(guest.ReadName(mapped.name)), mapped.offset, mapped.pages.size, read);
+  }
+  return {};
+} catch (const TaskFault&) {
+  return {};  // The test has written over that table.
 }
 
 }  // namespace
@@ -41,14 +66,18 @@ Result<Stop> Attempt::AnswerLooks(Stop stop) {
 
 // Once the log has all that the text rests on, and that no timeout comes before it, every attempt prints just that.
 Result<ViewOfTest> Attempt::View(const TestLook& look) {
+  const Program& program = *stage_.context.program;
+  UnfinishedFiles files(test_, files_, stage_.blobs, stage_.context.cache,
+                        TextOfBefore(TRY(LoadBefore(files_, stage_.blobs))));
   OutboxContents outbox;
-  if (is_outbox_open_) TRY(outbox.Read(guest_));
-  const auto unsent = TRY(ReadUnsentText(*stage_.context.program, guest_));
-  UnfinishedFiles files(test_, files_, stage_.blobs, TextOfBefore(TRY(LoadBefore(files_, stage_.blobs))));
-  TRY(files.AddOutbox(outbox));
-  if (unsent) TRY(files.AddText(*unsent));
+  if (is_outbox_open_ && latest_ == Latest::kInMemory) TRY(outbox.Read(guest_));
+  TRY(latest_ == Latest::kBeingTaken ? files.AddOutbox(outbox_, text_ends_) : files.AddOutbox(outbox));
+  OutboxContents::Text unsent{};
+  if (latest_ == Latest::kInMemory || !is_outbox_open_) TRY(ReadUnsentText(program, guest_, unsent));
+  TRY(files.AddText(unsent));
+  if (look.kind == TestLook::Kind::kWhole) TRY(AddMappings(program, guest_, files));
   ViewOfTest view = TRY(files.View(look));
-  if (!NeedsCommit(look, view)) return view;
+  if (!NeedsCommit(view)) return view;
   TRY(timeout_.BeforeCheckpoint());
   TRY(host_.log().Commit());
   return view;
@@ -56,24 +85,27 @@ Result<ViewOfTest> Attempt::View(const TestLook& look) {
 
 // The node has all that it wrote, and the log has how it ended.
 Result<ViewOfTest> Attempt::ViewEnded(const TestLook& look) {
-  UnfinishedFiles files(test_, files_, stage_.blobs, TextOfBefore(TRY(LoadBefore(files_, stage_.blobs))));
+  UnfinishedFiles files(test_, files_, stage_.blobs, stage_.context.cache,
+                        TextOfBefore(TRY(LoadBefore(files_, stage_.blobs))));
   ViewOfTest view = TRY(files.View(look));
-  if (NeedsCommit(look, view)) TRY(host_.log().Commit());
+  if (NeedsCommit(view)) TRY(host_.log().Commit());
   return view;
 }
 
-void Attempt::LeaveLastWords(const Error& why) {
-  using namespace std::chrono_literals;
-  // After any other error its memory may be in no state to be read.
-  const bool has_lost_tool = why.kind == ErrorKind::kUnavailable && tools_.WasAnyKilled();
-  if (window_ == nullptr || rollback_.is_active() || (why.code != ErrorCode::kToolUnfit && !has_lost_tool)) return;
-  window_->LeaveLastWords(std::bind_front(&Attempt::View, this));
-  // The signal that killed the tool may have gone to every process of the job, and then a parting look is on its way.
-  constexpr auto kPatience = 2s;
-  const auto give_up = std::chrono::steady_clock::now() + kPatience;
-  while (has_lost_tool && std::chrono::steady_clock::now() < give_up && Sleep(20ms, stage_.stop)) {
-    AnswerLooks();
-  }
+// Its process may have been killed, and then some of its memory is gone.
+void Attempt::LeaveFiles(bool is_resumed) {
+  TestWindow* const window = host_.test_window();
+  if (window == nullptr || !test_.is_test() || (is_resumed && latest_ == Latest::kNotStarted)) return;
+  test_.StopJudging();
+  stage_.pager.Abandon();
+  const bool has_memory = latest_ != Latest::kNotStarted && latest_ != Latest::kAllTaken && !rollback_.is_active();
+  window->Leave([&](const TestLook& look) -> Result<ViewOfTest> {
+    try {
+      if (Result<ViewOfTest> view = has_memory ? View(look) : ViewEnded(look)) return view;
+    } catch (const TaskFault&) {  // NOLINT(bugprone-empty-catch): it has protected its outbox.
+    }
+    return ViewEnded(look);
+  });
 }
 
 }  // namespace tine

@@ -39,15 +39,21 @@ Result<> AddTexts(const std::vector<Text>& texts, TestPart& to) {
 
 Result<> Attempt::EmptyOutbox() {
   if (!is_outbox_open_) return {};
+  if (window_ != nullptr) {
+    for (const abi::Stream stream : {abi::Stream::kStdout, abi::Stream::kStderr}) {
+      const std::string name = TestText::ScratchFileOf(stream);
+      text_ends_[name] = TRY(files_.Size(name)).value_or(0);
+    }
+  }
   TRY(outbox_.Take(guest_));
+  latest_ = Latest::kBeingTaken;
   previewed_bytes_ = 0;
   // Files come first, since the text may pass its limit.
   for (const OutboxContents::FileChange& change : outbox_.file_changes()) TRY(Apply(change, files_));
-  if (outbox_.texts().empty()) return {};
   // A test's streams are separate files.
-  if (test_.is_test()) return AddTexts(OneForEachStream(outbox_.texts()), test_);
-  TRY(AddTexts(outbox_.texts(), test_));
-  return PublishOrHoldText();
+  TRY(test_.is_test() ? AddTexts(OneForEachStream(outbox_.texts()), test_) : AddTexts(outbox_.texts(), test_));
+  latest_ = Latest::kOutboxTaken;
+  return outbox_.texts().empty() || test_.is_test() ? Result<>() : PublishOrHoldText();
 }
 
 // To empty the outbox now would make the task's memory, and the pieces of its text, depend on timing.

@@ -56,34 +56,14 @@ Result<> AddFilesOf(const Cancellation& cancellation, const std::string& test_na
   for (const auto& [name, frame] : cancellation.long_logs) {
     if (IsPlainRelativeName(name)) files[name] = TRY(WriteDecompressed(frame, sink));
   }
+  for (const auto& [name, file] : cancellation.files) {
+    if (IsPlainRelativeName(name)) files[name] = file;
+  }
   for (const auto& [name, file] : files) {
     const std::string path = fmt::format("{}/{}", test_name, name);
     if (RivalIn(outputs, path) == nullptr) outputs[path] = {maker, file};
   }
   return {};
-}
-
-Result<Bytes> CompressLog(const std::function<Result<>(const TakeBytes&)>& read, std::uint64_t most_bytes) {
-  const std::shared_ptr<ZSTD_CCtx> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  if (!context) return Fail(ErrorKind::kUnavailable, "there is no memory to compress the test's log");
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  Bytes frame;
-  Bytes chunk(kChunkBytes);
-  const auto compress = [&](ZSTD_EndDirective directive, ByteView bytes) -> Result<> {
-    ZSTD_inBuffer in{bytes.data(), bytes.size(), 0};
-    for (std::size_t left = 1; in.pos < in.size || (directive == ZSTD_e_end && left != 0);) {
-      ZSTD_outBuffer out{chunk.data(), chunk.size(), 0};
-      left = ZSTD_compressStream2(context.get(), &out, &in, directive);
-      if (ZSTD_isError(left) != 0) return Fail(ErrorKind::kUnavailable, "cannot compress: {}", ZSTD_getErrorName(left));
-      Append(frame, ByteView(chunk).first(out.pos));
-      if (frame.size() > most_bytes) return Fail(ErrorKind::kBadInput, "it is too long");
-    }
-    return {};
-  };
-  TRY(read(std::bind_front(compress, ZSTD_e_continue)));
-  TRY(compress(ZSTD_e_end, {}));
-  return frame;
 }
 
 }  // namespace tine

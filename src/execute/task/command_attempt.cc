@@ -3,7 +3,6 @@
 #include <csignal>
 
 #include "base/error_code.h"
-#include "base/wakeup.h"
 #include "execute/command/command_debugger.h"
 #include "execute/command/command_run.h"
 #include "execute/command/image_index.h"
@@ -25,7 +24,6 @@ static_assert(CommandSetup::kMostCpus <= abi::command::kMostCpus);
 
 constexpr std::uint64_t kNsPerSecond = 1'000'000'000;
 constexpr std::uint64_t kChunksReadAhead = 16;
-constexpr auto kLongestWaitToBeStopped = 15s;
 constexpr int kMostSlowdown = 10;
 
 bool IsDecided(const TimeoutMark& mark) { return mark.stops_at_next || mark.slices == abi::kNoLimit; }
@@ -60,21 +58,37 @@ CommandAttempt::CommandAttempt(const RunContext& context, const TaskSpec& task, 
 
 Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheckpoints* checkpoints) {
   checkpoints_ = checkpoints;
+  stop_ = stop;
   const auto from = checkpoints != nullptr ? TRY(checkpoints->Resume(files_, transcriber_)) : nullptr;
   if (from) usage_.processor_time = earlier_time_ = from->state.processor_time;
   TRY(test_.Find(blobs_));
   if (step_ != nullptr) test_.Become(*step_);
   if (!from) TRY(test_.Start());
+  Result<TaskResult> result = RunAndJudge(from);
+  if (result || window_ == nullptr) return result;
+  test_.StopJudging();
+  if (delivering_ && !is_judged_ && output_->size() < delivering_->second) files_.Forget(delivering_->first);
+  window_->Leave(std::bind_front(&CommandAttempt::View, this, std::nullopt), /*is_step=*/step_ != nullptr);
+  return result;
+}
+
+Result<TaskResult> CommandAttempt::RunAndJudge(std::shared_ptr<const CommandResumption> from) {
   CommandSpec spec = TRY(Describe());
-  spec.from = from;
+  spec.from = std::move(from);
   TRY(PlanTimeout(spec));
-  const Result<CommandOutcome> ran = RunToEnd(std::move(spec), stop);
-  if (!ran && window_ != nullptr) window_->LeaveLastWords(std::bind_front(&CommandAttempt::View, this, std::nullopt));
+  TRY(host_.AwaitTurn());  // While this thread waits later, the command runs on and is not measured.
+  if (window_ != nullptr) window_->set_outlasts_stop(true);
+  const Result<CommandOutcome> ran = RunToEnd(std::move(spec));
+  if (window_ != nullptr) window_->set_outlasts_stop(false);
+  unowned_.reset();
+  if (failure_) return std::unexpected(*failure_);
   const CommandOutcome outcome = TRY(ran);
-  if (is_parting_ && outcome.ending == Ending::kTimedOut) return std::unexpected(Part(stop));
+  if (is_parting_ && outcome.ending == Ending::kTimedOut) {
+    return Fail(ErrorKind::kUnavailable, ErrorCode::kGaveWay, "it was stopped for a cancel that did not come about");
+  }
   TRY(LogTimeout(outcome));
   is_judged_ = true;
-  test_.WatchWhileJudged(window_, std::bind_front(&CommandAttempt::View, this, std::nullopt), stop);
+  test_.WatchWhileJudged(window_, std::bind_front(&CommandAttempt::View, this, std::nullopt), stop_);
   TaskResult result = TRY(Conclude(outcome));
   TRY(host_.log().Commit());
   return result;
@@ -140,10 +154,9 @@ Result<> CommandAttempt::AddImages(CommandSpec& spec) {
   return {};
 }
 
-Result<CommandOutcome> CommandAttempt::RunToEnd(CommandSpec spec, const std::stop_token& stop) try {
-  TRY(host_.AwaitTurn());  // While this thread waits later, the command runs on and is not measured.
+Result<CommandOutcome> CommandAttempt::RunToEnd(CommandSpec spec) try {
   CommandRun run(std::move(spec), *this);
-  const std::stop_callback interrupt(stop, [&] { run.Stop(); });
+  const GracefulStop interrupt(window_, stop_, [&] { run.Stop(); });
   CommandOutcome outcome = TRY(run.Run());
   usage_ = outcome.usage;
   memory_.Resize(0);
@@ -194,10 +207,10 @@ Result<> CommandAttempt::FollowTimeout(std::optional<TimeoutMark> own) {
 
 // Once the log has that it is not timed out sooner, every attempt prints just that.
 Result<ViewOfTest> CommandAttempt::View(std::optional<std::uint64_t> is_paused_at, const TestLook& look) {
-  UnfinishedFiles files(test_, files_, blobs_, step_ != nullptr ? step_->earlier_text : EarlierText());
-  if (step_ != nullptr) files.KeepToText();
+  UnfinishedFiles files(test_, files_, blobs_, context_.cache, step_ != nullptr ? step_->earlier_text : EarlierText());
+  if (step_ != nullptr) files.SetFolderOfStep(WorkingFolder(test_.list()->commands->folder).PathOf("").substr(1));
   ViewOfTest view = TRY(files.View(look));
-  if (!is_timeout_open_ || !NeedsCommit(look, view)) return view;
+  if (!is_timeout_open_ || !NeedsCommit(view)) return view;
   if (is_paused_at) TRY(FollowTimeout(TimeoutMark{.slices = *is_paused_at}));
   if (!is_judged_ && (!is_paused_at || (logged_.stops_at_next && logged_.slices < *is_paused_at))) {
     return Fail(ErrorKind::kUnavailable, "it may be timed out sooner");
@@ -206,13 +219,16 @@ Result<ViewOfTest> CommandAttempt::View(std::optional<std::uint64_t> is_paused_a
   return view;
 }
 
-Error CommandAttempt::Part(const std::stop_token& stop) {
-  // The parting look, and perhaps another for what that had no room for.
-  const auto give_up = std::chrono::steady_clock::now() + kLongestWaitToBeStopped;
-  do {
-    window_->Answer(std::bind_front(&CommandAttempt::View, this, std::nullopt));
-  } while (std::chrono::steady_clock::now() < give_up && Sleep(20ms, stop));
-  return {ErrorKind::kUnavailable, "it was stopped for a cancel that did not come about", ErrorCode::kGaveWay};
+Result<> CommandAttempt::EndSoonIfFailed(Result<> going) {
+  if (going || window_ == nullptr) return going;
+  if (!failure_) failure_ = std::move(going).error();
+  if (!unowned_) unowned_.emplace(nullptr);
+  return {};
+}
+
+void CommandAttempt::NoticeStop() {
+  if (!stop_.stop_requested() || failure_) return;
+  std::ignore = EndSoonIfFailed(Fail(ErrorKind::kCancelled, "the command was stopped"));
 }
 
 Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
@@ -263,17 +279,20 @@ Result<> CommandAttempt::ReadImage(std::size_t image, std::uint64_t offset, Muta
 std::array<std::uint8_t, 32> CommandAttempt::DrawEntropy() { return test_.RandomSource(/*calls=*/0).bytes; }
 
 Result<> CommandAttempt::AddText(abi::Stream stream, ByteView text) {
+  NoticeStop();
   if (debugger() != nullptr) debugger()->OnText(stream, text);
   return test_.AddOwnText(stream, text);
 }
 
 Result<> CommandAttempt::StartOutput(const std::string& name, std::uint64_t size) {
-  TRY(MakeRoom(name.size()));
+  TRY(EndSoonIfFailed(MakeRoom(name.size())));
   output_ = TRY(files_.Make(name, size));
+  delivering_ = {name, size};
   return {};
 }
 
 Result<> CommandAttempt::AddToOutput(ByteView bytes) {
+  NoticeStop();
   TRY(host_.AwaitTurn());
   return output_->Write(output_->size(), bytes);
 }
@@ -281,24 +300,26 @@ Result<> CommandAttempt::AddToOutput(ByteView bytes) {
 Result<> CommandAttempt::Observe(const CommandUsage& usage) {
   usage_ = usage;
   memory_.Resize(usage.memory_bytes + (files_memory_ ? files_memory_->loaded_bytes() : 0));
-  return MakeRoom();
+  NoticeStop();
+  return EndSoonIfFailed(MakeRoom());
 }
 
 bool CommandAttempt::WantsPause() {
-  return IsCheckpointDue() || host_.IsParked() || (window_ != nullptr && window_->is_asked());
+  NoticeStop();
+  return !WantsEnd() && (IsCheckpointDue() || host_.IsParked() || (window_ != nullptr && window_->is_asked()));
 }
 
 Result<> CommandAttempt::WhilePaused(PausedCommand& command) {
-  const auto serve = [&] {
+  const auto serve = [&]() -> Result<> {
     if (window_ != nullptr && window_->is_asked()) {
-      // Its kernel hands over its files only as it ends.
-      const bool has_more = step_ == nullptr && !host_.IsParked();
-      is_parting_ |= window_->Answer(std::bind_front(&CommandAttempt::View, this, command.calls()), has_more);
+      is_parting_ |= window_->Answer(std::bind_front(&CommandAttempt::View, this, command.calls()), /*has_more=*/true);
     }
+    if (is_parting_) return Fail(ErrorKind::kCancelled, "it needs no slot to end");
     return IsCheckpointDue() ? checkpoints_->Take(command, files_, transcriber_) : Result<>();
   };
-  TRY(serve());
-  return host_.IsParked() ? host_.AwaitSlot(serve) : Result<>();
+  Result<> going = serve();
+  if (going && host_.IsParked()) going = host_.AwaitSlot(serve);
+  return is_parting_ ? Result<>() : EndSoonIfFailed(std::move(going));
 }
 
 }  // namespace tine

@@ -32,9 +32,10 @@ class CommandAttempt final : private CommandHost {
   bool keeps_trees() const { return context_.program->descriptor().rules_version >= kRulesOfWholeTrees; }
   CommandDebugger* debugger() const;  // Null unless one wants this part of the test.
 
+  Result<TaskResult> RunAndJudge(std::shared_ptr<const CommandResumption> from);
   Result<CommandSpec> Describe();
   Result<> AddImages(CommandSpec& spec);
-  Result<CommandOutcome> RunToEnd(CommandSpec spec, const std::stop_token& stop);
+  Result<CommandOutcome> RunToEnd(CommandSpec spec);
   // If the test has a `timeout`. Each follows the log, or adds to it.
   Result<> PlanTimeout(CommandSpec& spec);
   Result<> LogTimeout(const CommandOutcome& outcome);
@@ -43,8 +44,10 @@ class CommandAttempt final : private CommandHost {
 
   // If it `is_paused_at` that count of calls, it goes on afterwards.
   Result<ViewOfTest> View(std::optional<std::uint64_t> is_paused_at, const TestLook& look);
-  // Once it has been stopped for a parting look, which is to have its files. It then has no result.
-  Error Part(const std::stop_token& stop);
+  // An attempt at a test that is to end with no result first has its kernel end, which hands over its files. Any other
+  // gets that error back.
+  Result<> EndSoonIfFailed(Result<> going);
+  void NoticeStop();
 
   Result<> ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) override;
   std::array<std::uint8_t, 32> DrawEntropy() override;
@@ -54,7 +57,7 @@ class CommandAttempt final : private CommandHost {
   Result<> Observe(const CommandUsage& usage) override;
   LongFiles* long_files() override { return &long_files_; }
   bool WantsPause() override;
-  bool WantsEnd() const override { return is_parting_; }
+  bool WantsEnd() const override { return is_parting_ || failure_; }
   Result<> WhilePaused(PausedCommand& command) override;
   bool IsCheckpointDue() { return checkpoints_ != nullptr && checkpoints_->IsDue(usage_); }
 
@@ -76,7 +79,11 @@ class CommandAttempt final : private CommandHost {
   bool is_timeout_open_ = false;  // As it began, the log did not say whether it is stopped.
   TestWindow* const window_ = host_.test_window();
   bool is_judged_ = false;  // It has ended, and its log has how.
-  bool is_parting_ = false;
+  std::stop_token stop_;
+  bool is_parting_ = false;  // It is being ended for a whole look.
+  std::optional<Error> failure_;
+  std::optional<Account::Scope> unowned_;  // From that failure, which may be for its run's memory, to its kernel's end.
+  std::optional<std::pair<std::string, std::uint64_t>> delivering_;  // The name and size of `output_`.
   std::string passed_names_;
   bool has_met_seed_ = false;
   DraftFile* output_ = nullptr;

@@ -28,8 +28,7 @@ Result<TaskResult> CommandRunner::Run(const TaskSpec& task, TaskHost& host, cons
   processor_time_ += attempt.own_processor_time();
   peak_bytes_ = attempt.usage().peak_memory_bytes;
   faulted_bytes_ = attempt.loaded_bytes();
-  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "task {} was stopped", task.id().ToString());
-  return result;
+  return stop.stop_requested() ? std::unexpected(Discard(result, task, host)) : std::move(result);
 }
 
 }  // namespace tine

@@ -30,10 +30,13 @@ Result<> DraftFile::Resize(std::uint64_t size) {
 
 Result<> DraftFile::Write(std::uint64_t offset, ByteView bytes) {
   sealed_.reset();
+  const std::uint64_t old_size = size_;
   TRY(Resize(std::max(size_, offset + bytes.size())));
   while (!bytes.empty()) {
     const std::size_t size = std::min(bytes.size(), kChunkBytes - offset % kChunkBytes);
-    std::memcpy(TRY(Open(offset / kChunkBytes))->data() + offset % kChunkBytes, bytes.data(), size);
+    const Result<Bytes*> chunk = Open(offset / kChunkBytes);
+    if (!chunk) size_ = std::max(old_size, offset);  // A stopped test's file must not end in zeros that it never wrote.
+    std::memcpy(TRY(chunk)->data() + offset % kChunkBytes, bytes.data(), size);
     offset += size;
     bytes = bytes.subspan(size);
   }
@@ -46,6 +49,12 @@ Result<Blob> DraftFile::Chunk(std::uint64_t index) const {
     return blobs_.Get({stored->second, blobs_.task()});
   }
   return Blob(ByteView(ZeroBlock()).first(ChunkSize(index)), nullptr);
+}
+
+std::optional<Hash> DraftFile::FindChunk(std::uint64_t index) const {
+  if (open_.contains(index)) return std::nullopt;
+  const auto stored = stored_.find(index);
+  return stored != stored_.end() ? stored->second : Hash();
 }
 
 Result<Bytes*> DraftFile::Open(std::uint64_t index) {

@@ -27,6 +27,8 @@ class DraftFile {
   Result<> Write(std::uint64_t offset, ByteView bytes);
   // A chunk that is within the file.
   Result<Blob> Chunk(std::uint64_t index) const;
+  // Its hash, if it is a blob already. An empty one stands for zeros.
+  std::optional<Hash> FindChunk(std::uint64_t index) const;
 
   // Lets go of the chunks in memory.
   Result<> Flush();

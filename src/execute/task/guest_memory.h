@@ -39,11 +39,11 @@ class GuestMemory {
   Result<std::string> ReadName(abi::Buffer buffer) const;
   Result<RangeSet> ReadRanges(abi::Array<abi::Range> array) const;
 
+  Result<> ReadInto(Address address, MutableByteView out) const;
+
  private:
   static constexpr std::uint64_t kMostArrayBytes = 64 << 20;
   static constexpr std::uint64_t kMostNameBytes = 4096;  // Linux's PATH_MAX.
-
-  Result<> ReadInto(Address address, MutableByteView out) const;
 
   Pager& pager_;
   const AddressMap& map_;

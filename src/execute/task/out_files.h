@@ -29,6 +29,13 @@ class OutFiles {
   // The bytes from `offset` to the end of its chunk; none at the end of the file.
   Result<Blob> ReadSome(const std::string& name, std::uint64_t offset);
   Result<std::vector<std::string>> Names();
+  // Each is null unless the file is the task's own, or is another's to which it has appended nothing.
+  const DraftFile* FindOwn(const std::string& name) const {
+    return drafts_.contains(name) ? &drafts_.at(name) : nullptr;
+  }
+  Result<const OutputFile*> FindUntouched(const std::string& name) {
+    return drafts_.contains(name) || tails_.contains(name) ? nullptr : FindOthers(name);
+  }
   // See abi::LookUp.
   Result<abi::LookUp::Found> LookUp(const std::string& name);
   Result<> List(const std::string& folder, std::set<std::string>& names);

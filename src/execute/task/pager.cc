@@ -254,7 +254,26 @@ Result<> Pager::KeepWithinBudget() {
   return MakeRoom();
 }
 
+Result<const Block*> Pager::Peek(BlockIndex block) {
+  if (map_.KindOf(block, depth_) != Kind::kWorkspace) return nullptr;
+  if (WritableBlock* writable = writable_.Find(block); writable != nullptr && block != loading_) {
+    writable->OnViewed();
+    return &writable->contents();
+  }
+  TRY(workspace_->Read(block, *peeked_));
+  if (const auto evicted = evicted_.find(block); evicted != evicted_.end()) {
+    TRY(evicted->second.edit.ApplyTo(*peeked_, blobs_));
+  }
+  const auto copy = [&](BlockIndex /*block*/, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
+    Expand(lines, changes_, *peeked_ = baseline);
+    return {};
+  };
+  if (private_.Contains(block)) TRY(private_.Look(RangeOf(block), copy));
+  return peeked_.get();
+}
+
 Result<const Block*> Pager::View(BlockIndex block) {
+  if (peeked_) return Peek(block);
   if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
   if (!IsMapped(block) && !TRY(Fault(StartOf(block), Access::kReadByNode))) return nullptr;
   WritableBlock* writable = writable_.Find(block);

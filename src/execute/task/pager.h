@@ -47,6 +47,8 @@ class Pager final : private Prefetcher::Window {
   // A block as the task sees it, until the next call. Null if the task may not make this access.
   Result<const Block*> View(BlockIndex block);
   Result<Block*> ViewToWrite(BlockIndex block, Pages pages);
+  // Once the task has been given up, whatever call here may have failed: View maps nothing, and nothing else is called.
+  void Abandon() { peeked_ = std::make_unique<Block>(); }
   // Those that may not be zero, in order. The range must be in the workspace.
   Result<std::vector<BlockIndex>> ListBlocksInUse(Range range);
   // Takes the blocks of this range out of the window. What the task wrote there still counts.
@@ -102,6 +104,7 @@ class Pager final : private Prefetcher::Window {
   struct Saving;
 
   Result<bool> Fault(Address address, Access access);
+  Result<const Block*> Peek(BlockIndex block);
   // Charges the run for any memory that its sandbox has helped itself to, so that the budget's usual rule stops it.
   Result<> Audit(bool is_settled);
   Result<> Shrink();
@@ -252,6 +255,8 @@ class Pager final : private Prefetcher::Window {
   bool masks_matter_ = true;
   BlockChanges changes_;                         // Scratch space.
   std::map<BlockIndex, LastImage> last_images_;  // By checkpoints, since each block last became writable.
+  std::optional<BlockIndex> loading_;            // Its slot does not show it yet.
+  std::unique_ptr<Block> peeked_;                // Since Abandon.
   std::uint32_t guard_mappings_ = 0;             // The most that guards have added.
   TINE_CHECKPOINTED((evicted_, evicted_marks_),
                     (sandbox_, budget_, blobs_, map_, readable_, writable_, private_, prefetcher_, recipes_read_,
@@ -260,7 +265,7 @@ class Pager final : private Prefetcher::Window {
                      sparse_faults_, last_write_fault_, streamed_blocks_, usual_run_, granted_bytes_, strays_,
                      audited_cpu_time_, finished_, masks_matter_, changes_, last_images_, writes_,
                      lone_faults_on_zeros_, guard_mappings_, usual_slabs_, last_snapshot_, large_since_, counted_time_,
-                     fill_, faults_before_private_))
+                     fill_, faults_before_private_, loading_, peeked_))
 };
 
 }  // namespace tine

@@ -239,6 +239,7 @@ std::uint32_t Pager::MappingsToWrite() const {
 bool Pager::HasSpareMappings() const { return MappingsToWrite() < MostMappings() / 2; }
 
 Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
+  loading_ = block;
   last_images_.erase(block);
   const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
   // A recipe is not merged into a frame for one task's sake.
@@ -257,6 +258,7 @@ Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
     if (!stored.empty()) stored.full() ? writable.MarkAll() : stored.Copy(MarkedBlock(), MarksToWrite(block));
     ForgetEvicted(block);
   }
+  loading_.reset();
   if (evicted_marks_.has_wild_stores() || (evicted_marks_.Contains(block) && !evicted_marks_.IsFull(block))) {
     return evicted_marks_.Restore(block, MarksToWrite(block));
   }

@@ -27,7 +27,7 @@ Result<TaskResult> ProgramRunner::Run(const TaskSpec& task, TaskHost& host, cons
                                       const Resumption* from) {
   const Account::Scope scope(&state_->context.cache.account());
   const auto run = [&]() -> Result<TaskResult> {
-    const std::stop_callback interrupt(stop, [&] { state_->sandbox->Kill(); });
+    const GracefulStop interrupt(host.test_window(), stop, [&] { state_->sandbox->Kill(); });
     state_->stop = stop;
     state_->peak_bytes_of_steps = 0;
     state_->blobs.Begin(task.id(), host);
@@ -39,8 +39,7 @@ Result<TaskResult> ProgramRunner::Run(const TaskSpec& task, TaskHost& host, cons
   Result<TaskResult> result = run();
   state_->sandbox->set_wants_stop(nullptr);
   // Even if it finished, the sandbox may have been killed since.
-  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "task {} was stopped", task.id().ToString());
-  return result;
+  return stop.stop_requested() ? std::unexpected(Discard(result, task, host)) : std::move(result);
 }
 
 void ProgramRunner::Kill() { state_->sandbox->Kill(); }

@@ -3,6 +3,7 @@
 #include "execute/task/cancelled_test.h"
 #include "execute/task/command_runner.h"
 #include "execute/task/program_runner.h"
+#include "execute/task/unfinished_files.h"
 
 namespace tine {
 namespace {
@@ -41,6 +42,13 @@ class ListRunner final : public Runner {
 };
 
 }  // namespace
+
+Error Runner::Discard(const Result<TaskResult>& result, const TaskSpec& task, TaskHost& host) {
+  if (TestWindow* const window = host.test_window(); window != nullptr && result && result->test) {
+    window->Leave([&](const TestLook& /*look*/) { return WholeViewOf(*result); });
+  }
+  return {ErrorKind::kCancelled, fmt::format("task {} was stopped", task.id().ToString())};
+}
 
 Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
   if (context.job.tests) return std::make_unique<ListRunner>(context);

@@ -65,6 +65,10 @@ class Runner {
   virtual std::uint64_t faulted_bytes() const = 0;
   // About the most memory that the last task had written at once.
   virtual std::uint64_t MeasurePeakBytes() = 0;
+
+ protected:
+  // For a task that has been stopped. If it is a test that ended all the same, it leaves the files of that result.
+  static Error Discard(const Result<TaskResult>& result, const TaskSpec& task, TaskHost& host);
 };
 
 }  // namespace tine

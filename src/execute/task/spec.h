@@ -21,7 +21,7 @@ struct JobSpec {
   std::uint64_t seed = 0;
   std::uint64_t stack_bytes = abi::kStackBytes;  // Of each task, in whole MiB.
   std::optional<FileRef> tests;                  // An encoded TestList. AddTestList sets these two.
-  std::vector<FileRef> test_files;               // Those that the list names.
+  std::vector<FileRef> test_files;               // Those that the list names; then see AddFilesOfCancelled.
   std::vector<std::string> user_folder;  // If it was started directly: the absolute paths of the current folder.
   std::map<std::string, std::string> environment;  // By --env.
   Bytes submitters_variables;                      // Only for warnings: see DigestNames.

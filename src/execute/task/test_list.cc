@@ -142,7 +142,8 @@ Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source) {
 }
 
 Result<> CheckFilesOfList(const JobSpec& job, BlobSource& source) {
-  if (FilesNamedBy(TRY(ReadTestList(job, source))) == job.test_files) return {};
+  const std::vector<FileRef> named = FilesNamedBy(TRY(ReadTestList(job, source)));
+  if (std::ranges::mismatch(named, job.test_files).in1 == named.end()) return {};
   return Fail(ErrorKind::kBadInput, "the list of tests names other files than its job does");
 }
 

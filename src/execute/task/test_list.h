@@ -114,7 +114,7 @@ Result<> AddTestList(const TestList& list, BlobSink& sink, JobSpec& job);
 Result<TestList> DecodeTestList(ByteView bytes);
 // The job must have one.
 Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source);
-// kBadInput unless `job.test_files` are those that its list names.
+// kBadInput unless `job.test_files` begin with those that its list names.
 Result<> CheckFilesOfList(const JobSpec& job, BlobSource& source);
 
 }  // namespace tine

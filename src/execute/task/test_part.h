@@ -62,6 +62,8 @@ class TestPart {
   // Judging can take minutes, and keeps neither a look nor a stop waiting. `window` may be null. `viewer` finds the
   // text where it was while the test ran.
   void WatchWhileJudged(TestWindow* window, TestWindow::Viewer viewer, std::stop_token stop);
+  // Once the attempt has failed, perhaps while it was judged: its files are as the test left them.
+  void StopJudging() { text_.TakeBackAnyOutputs(); }
 
   // What a bench that has ended has against it, whatever its `after` may add.
   Result<Judgement> FindErrors(const TaskResult& result, TaskBlobs& blobs);

@@ -30,7 +30,7 @@ std::string TestText::DescribeLimit() {
 }
 
 std::string TestText::DescribeGap(std::uint64_t size_bytes) {
-  return fmt::format("\n[tine: {} bytes of this test's text are left out here]\n", size_bytes);
+  return fmt::format("{}{} bytes of this test's text are left out here]\n", kStartOfGap, size_bytes);
 }
 
 Result<std::vector<std::pair<std::string, std::string>>> TestText::MakeOutputs() {
@@ -45,12 +45,18 @@ Result<std::vector<std::pair<std::string, std::string>>> TestText::MakeOutputs()
     }
     files_.MoveAtEnd(ScratchFileOf(stream), log);
   }
+  moved_ = moved;
   return moved;
 }
 
 void TestText::TakeBackOutputs(std::span<const std::pair<std::string, std::string>> moved) {
   for (const abi::Stream stream : {kStdout, kStderr}) files_.MoveAtEnd(LogOf(stream), ScratchFileOf(stream));
   for (const auto& [log, kept_as] : moved) files_.MoveAtEnd(kept_as, log);
+  moved_.reset();
+}
+
+void TestText::TakeBackAnyOutputs() {
+  if (moved_) TakeBackOutputs(*moved_);
 }
 
 Result<> TestText::CutMiddles() {

@@ -10,6 +10,7 @@ class TestText {
  public:
   static constexpr std::uint64_t kMostBytes = 1ULL << 30;
   static constexpr const char* kOwnSuffix = ".own";
+  static constexpr std::string_view kStartOfGap = "\n[tine: ";
 
   explicit TestText(OutFiles& files) : files_(files) {}
 
@@ -27,6 +28,8 @@ class TestText {
   Result<std::vector<std::pair<std::string, std::string>>> MakeOutputs();
   // Undoes that, given its result.
   void TakeBackOutputs(std::span<const std::pair<std::string, std::string>> moved);
+  // The same, unless it has been done. For an attempt that has failed somewhere.
+  void TakeBackAnyOutputs();
   // After MakeOutputs, for text that was too long. Whole, a few such would fill the disks that the rest of the night
   // needs.
   Result<> CutMiddles();
@@ -35,6 +38,7 @@ class TestText {
   Result<> CutMiddle(const std::string& log);
 
   OutFiles& files_;
+  std::optional<std::vector<std::pair<std::string, std::string>>> moved_;  // While they are outputs.
 };
 
 }  // namespace tine

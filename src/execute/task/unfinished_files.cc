@@ -6,6 +6,7 @@
 #include "base/glob.h"
 #include "base/relative_name.h"
 #include "execute/task/command_line.h"
+#include "execute/task/coverage_sum.h"
 
 namespace tine {
 namespace {
@@ -13,7 +14,6 @@ namespace {
 using enum abi::OutboxRecord::Kind;
 
 constexpr std::size_t kMostLogs = 64;
-constexpr std::size_t kMostOtherFiles = 256;
 // A sparse file takes its test no time, and would hold up a cancel for minutes.
 constexpr std::uint64_t kMostWholeBytes = 16ULL << 30;
 
@@ -22,18 +22,31 @@ bool IsText(const std::string& name) { return name == kStdoutLog || name == kStd
 // A file or a folder of the test's own that has such a name is given another.
 bool HasNameOfText(const std::string& name) { return IsText(name.substr(0, name.find('/'))); }
 
+class OverdraftSink final : public BlobSink {
+ public:
+  explicit OverdraftSink(RunCache& cache) : cache_(cache) {}
+  Result<Hash> Put(ByteView bytes) override { return cache_.PutEvenIfFull(bytes); }
+
+ private:
+  RunCache& cache_;
+};
+
 }  // namespace
 
-bool ViewOfTest::Valid() const {
-  return (files.empty() && whole.empty()) ||
-         (CheckTestName(test) && std::ranges::all_of(files | std::views::keys, IsPlainRelativeName) &&
-          std::ranges::all_of(whole | std::views::keys, IsPlainRelativeName));
+// A whole view has no bytes, and what it names is never printed again.
+bool NeedsCommit(const ViewOfTest& view) {
+  const auto has_bytes = [](const ViewOfTest::Part& part) { return !part.bytes.empty(); };
+  return std::ranges::any_of(view.files | std::views::values, has_bytes);
 }
 
-// What a parting look shows is never printed again.
-bool NeedsCommit(const TestLook& look, const ViewOfTest& view) {
-  const auto has_bytes = [](const ViewOfTest::Part& part) { return !part.bytes.empty(); };
-  return look.kind != TestLook::Kind::kParting && std::ranges::any_of(view.files | std::views::values, has_bytes);
+ViewOfTest WholeViewOf(const TaskResult& result) {
+  ViewOfTest view;
+  for (const auto& [path, file] : result.files) {
+    if (IsCoverageWork(path) || IsKeptForReplay(path)) continue;
+    view.test = path.substr(0, path.find('/'));  // A test's name has none.
+    view.whole[path.substr(view.test.size() + 1)] = {file.contents, file.maker, path.ends_with(".log")};
+  }
+  return view;
 }
 
 EarlierText TextOfBefore(const std::optional<StepRecord>& before) {
@@ -41,7 +54,8 @@ EarlierText TextOfBefore(const std::optional<StepRecord>& before) {
   return {{kStdoutLog, {before->stdout_text}}, {kStderrLog, {before->stderr_text}}};
 }
 
-Result<> UnfinishedFiles::AddOutbox(const OutboxContents& outbox) {
+Result<> UnfinishedFiles::AddOutbox(const OutboxContents& outbox, TextEnds ends) {
+  text_ends_ = std::move(ends);
   changes_ = outbox.file_changes();
   for (const OutboxContents::Text& text : outbox.texts()) TRY(AddText(text));
   return {};
@@ -55,54 +69,86 @@ Result<> UnfinishedFiles::AddText(const OutboxContents::Text& text) {
   return {};
 }
 
+void UnfinishedFiles::AddMapping(std::string name, std::uint64_t offset, std::uint64_t size, Reader read) {
+  if (std::max(offset, size) <= DraftFile::kMostBytes)
+    mappings_.push_back({std::move(name), offset, size, std::move(read)});
+}
+
 Result<ViewOfTest> UnfinishedFiles::View(const TestLook& look) {
   if (look.kind == TestLook::Kind::kWhole) return ViewWhole();
   ViewOfTest view{.test = test_.name()};
   for (const auto& [name, offset] : look.offsets) {
-    const std::optional<File> file = TRY(Open(name));
+    const std::optional<File> file = folder_of_step_ && !IsText(name) ? std::nullopt : TRY(Open(name));
     if (file) view.files[name] = {SizeOf(*file), TRY(Read(*file, offset, look.most_bytes / look.offsets.size()))};
   }
   if (look.kind == TestLook::Kind::kOnward) return view;
 
   // Each log has an equal share of what the shorter ones have left.
   std::uint64_t room_bytes = look.most_bytes;
-  const auto logs = TRY(List(/*logs=*/true, kMostLogs));
+  const auto logs = TRY(List(/*logs=*/true, folder_of_step_ ? 2 : kMostLogs));  // Its text comes first.
   for (std::size_t left = logs.size(); const auto& [name, file] : logs) {
     const std::uint64_t size = SizeOf(file);
     const std::uint64_t share = std::min(size, room_bytes / left--);
     room_bytes -= share;
-    view.files[name] = {size, TRY(look.kind == TestLook::Kind::kEnds ? Read(file, size - share, share)
-                                                                     : ReadWithoutMiddle(file, share))};
-  }
-  if (look.kind == TestLook::Kind::kEnds) return view;
-  const auto others = TRY(List(/*logs=*/false, kMostOtherFiles));
-  view.is_partial = logs.size() == kMostLogs || others.size() == kMostOtherFiles || room_bytes == 0;
-  for (const auto& [name, file] : others) {
-    const std::uint64_t size = SizeOf(file);
-    view.is_partial |= size > room_bytes;
-    if (size > room_bytes) break;
-    room_bytes -= size;
-    view.files[name] = {size, TRY(Read(file, 0, size))};
+    view.files[name] = {size, TRY(Read(file, size - share, share))};
   }
   return view;
 }
 
+// A file that cannot be read is no reason to leave out the others.
 Result<ViewOfTest> UnfinishedFiles::ViewWhole() {
   ViewOfTest view{.test = test_.name()};
   std::uint64_t room_bytes = kMostWholeBytes;
   for (const bool logs : {true, false}) {
     for (const auto& [name, file] : TRY(List(logs, SIZE_MAX))) {
-      const std::uint64_t size = SizeOf(file);
-      if (size > room_bytes) break;
-      room_bytes -= size;
-      FileWriter writer(blobs_);
-      for (std::uint64_t offset = 0; offset < size; offset += kChunkBytes) {
-        TRY(writer.Append(TRY(Read(file, offset, kChunkBytes))));
-      }
-      view.whole[name] = TRY(std::move(writer).Finish());
+      const std::string folder = IsText(name) ? "" : folder_of_step_.value_or("");
+      if (SizeOf(file) > room_bytes) break;
+      if (!name.starts_with(folder) || (!folder.empty() && HasNameOfText(name.substr(folder.size())))) continue;
+      Result<WholeFile> whole = Seal(file);
+      if (!whole) continue;
+      room_bytes -= whole->contents.size;
+      whole->is_log = logs;
+      view.whole[name.substr(folder.size())] = *std::move(whole);
     }
   }
   return view;
+}
+
+Result<WholeFile> UnfinishedFiles::Seal(const File& file) {
+  const FileRef sized{SizeOf(file)};
+  const std::string name = file.size() == 1 ? file.front().own_name : "";
+  const std::vector<bool> is_changed = FindChangedChunks(name, sized.chunk_count());
+  const OutputFile* others = TRY(files_.FindUntouched(name));
+  if (others != nullptr && others->contents.size == sized.size && std::ranges::count(is_changed, true) == 0) {
+    return WholeFile{others->contents, others->maker};
+  }
+  const DraftFile* draft = files_.FindOwn(name);
+  const std::uint64_t full_chunks = draft != nullptr ? std::min(draft->size(), sized.size) / kChunkBytes : 0;
+  OverdraftSink sink(cache_);
+  std::vector<Hash> chunks;
+  for (Hash zeros; chunks.size() < sized.chunk_count();) {
+    const std::uint64_t index = chunks.size();
+    std::optional<Hash> hash = index < full_chunks && !is_changed[index] ? draft->FindChunk(index) : std::nullopt;
+    if (hash && hash->empty()) hash = zeros = zeros.empty() ? TRY(sink.Put(ZeroBlock())) : zeros;
+    chunks.push_back(hash ? *hash : TRY(sink.Put(TRY(Read(file, index * kChunkBytes, kChunkBytes)))));
+  }
+  return WholeFile{TRY(IndexChunks(sink, std::move(chunks), sized.size)), blobs_.task()};
+}
+
+std::vector<bool> UnfinishedFiles::FindChangedChunks(const std::string& name, std::uint64_t chunk_count) const {
+  std::vector<bool> is_changed(chunk_count);
+  const auto note = [&](std::uint64_t offset, std::uint64_t size) {
+    const std::uint64_t end = std::min(FileRef{offset + size}.chunk_count(), chunk_count);
+    for (std::uint64_t index = offset / kChunkBytes; index < end; ++index) is_changed[index] = true;
+  };
+  for (const auto& [kind, changed, offset, data] : changes_) {
+    if (changed == name && offset <= DraftFile::kMostBytes)
+      note(offset, kind == kResize ? DraftFile::kMostBytes : data.size());
+  }
+  for (const Mapping& mapping : mappings_) {
+    if (mapping.name == name) note(mapping.offset, mapping.size);
+  }
+  return is_changed;
 }
 
 std::uint64_t UnfinishedFiles::SizeOf(const File& file) {
@@ -122,19 +168,9 @@ Result<Bytes> UnfinishedFiles::Read(const File& file, std::uint64_t offset, std:
   return bytes;
 }
 
-Result<Bytes> UnfinishedFiles::ReadWithoutMiddle(const File& file, std::uint64_t most_bytes) {
-  const std::uint64_t size = SizeOf(file);
-  if (size <= most_bytes) return Read(file, 0, size);
-  const std::uint64_t end_bytes = most_bytes / 2;
-  Bytes bytes = TRY(Read(file, 0, most_bytes - end_bytes));
-  Append(bytes, AsBytes(TestText::DescribeGap(size - most_bytes)));
-  Append(bytes, TRY(Read(file, size - end_bytes, end_bytes)));
-  return bytes;
-}
-
 Result<std::optional<UnfinishedFiles::File>> UnfinishedFiles::Open(const std::string& name) {
   if (!IsText(name)) {
-    if (has_only_text_ || !IsPlainRelativeName(name) || HasNameOfText(name)) return std::nullopt;
+    if (!IsPlainRelativeName(name) || HasNameOfText(name)) return std::nullopt;
     std::optional<Piece> own = TRY(OpenOwn(name));
     const std::string stem = name.substr(0, name.rfind('.'));
     if (!own && IsText(stem) && name == stem + TestText::kOwnSuffix) own = TRY(OpenOwn(stem));
@@ -168,7 +204,7 @@ Result<std::optional<UnfinishedFiles::Piece>> UnfinishedFiles::OpenOwn(const std
     size = kind == kResize ? offset : std::max(size.value_or(0), offset + data.size());
   }
   if (!size) return std::nullopt;
-  return Piece{*size, std::bind_front(&UnfinishedFiles::ReadOwn, this, name)};
+  return Piece{*size, std::bind_front(&UnfinishedFiles::ReadOwn, this, name), name};
 }
 
 Result<Bytes> UnfinishedFiles::ReadOwn(const std::string& name, std::uint64_t offset, std::uint64_t size) {
@@ -187,6 +223,13 @@ Result<Bytes> UnfinishedFiles::ReadOwn(const std::string& name, std::uint64_t of
     } else if (const std::uint64_t skipped = offset - std::min(at, offset); skipped < data.size()) {
       std::ranges::copy(data.subspan(skipped, std::min(data.size() - skipped, rest.size())), rest.begin());
     }
+  }
+  for (const Mapping& mapping : mappings_) {
+    const std::uint64_t first = std::max(offset, mapping.offset);
+    const std::uint64_t end = std::min(offset + size, mapping.offset + mapping.size);
+    if (mapping.name != name || first >= end) continue;
+    const Result<Bytes> mapped = mapping.read(first - mapping.offset, end - first);
+    if (mapped) std::ranges::copy(*mapped, MutableByteView(bytes).subspan(first - offset).begin());
   }
   return bytes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data/store/cache.h"
 #include "execute/task/outbox.h"
 #include "execute/task/step_record.h"
 #include "execute/task/test_part.h"
@@ -11,14 +12,20 @@ namespace tine {
 // must outlive it, and the test must stand still meanwhile.
 class UnfinishedFiles {
  public:
-  UnfinishedFiles(const TestPart& test, OutFiles& files, TaskBlobs& blobs, EarlierText earlier = {})
-      : test_(test), files_(files), blobs_(blobs), earlier_(std::move(earlier)) {}
+  using Reader = std::function<Result<Bytes>(std::uint64_t offset, std::uint64_t size)>;
+  using TextEnds = std::map<std::string, std::uint64_t>;  // By scratch file.
 
-  // What the test has written, but its node has yet to take.
-  Result<> AddOutbox(const OutboxContents& outbox);
+  // Whole files are put in `cache`.
+  UnfinishedFiles(const TestPart& test, OutFiles& files, TaskBlobs& blobs, RunCache& cache, EarlierText earlier = {})
+      : test_(test), files_(files), blobs_(blobs), cache_(cache), earlier_(std::move(earlier)) {}
+
+  // What the test has written, but its node has yet to take. If that has taken some, `ends` are from before.
+  Result<> AddOutbox(const OutboxContents& outbox, TextEnds ends = {});
   Result<> AddText(const OutboxContents::Text& text);
-  // For a step, whose files are not yet the test's.
-  void KeepToText() { has_only_text_ = true; }
+  // Those bytes of a file are as `read` has them, from their start. They do not make it longer.
+  void AddMapping(std::string name, std::uint64_t offset, std::uint64_t size, Reader read);
+  // For a step, which names the test's files below that folder. They are seen only once it is stopped.
+  void SetFolderOfStep(std::string folder) { folder_of_step_ = std::move(folder); }
 
   Result<ViewOfTest> View(const TestLook& look);
 
@@ -26,15 +33,25 @@ class UnfinishedFiles {
   // Some of a file's bytes, which follow those of the piece before.
   struct Piece {
     std::uint64_t size = 0;
-    std::function<Result<Bytes>(std::uint64_t offset, std::uint64_t size)> read;
+    Reader read;
+    std::string own_name;  // If it is one of `files_`.
   };
   using File = std::vector<Piece>;
+  struct Mapping {
+    std::string name;
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+    Reader read;
+  };
 
   static std::uint64_t SizeOf(const File& file);
   static Result<Bytes> Read(const File& file, std::uint64_t offset, std::uint64_t most_bytes);
-  static Result<Bytes> ReadWithoutMiddle(const File& file, std::uint64_t most_bytes);
 
   Result<ViewOfTest> ViewWhole();
+  // It costs by the chunks that are no blobs yet.
+  Result<WholeFile> Seal(const File& file);
+  // Whether the outbox or a mapping changes each of its chunks.
+  std::vector<bool> FindChangedChunks(const std::string& name, std::uint64_t chunk_count) const;
   Result<std::optional<File>> Open(const std::string& name);
   Result<std::optional<Piece>> OpenOwn(const std::string& name);
   Result<Bytes> ReadOwn(const std::string& name, std::uint64_t offset, std::uint64_t size);
@@ -44,14 +61,19 @@ class UnfinishedFiles {
   const TestPart& test_;
   OutFiles& files_;
   TaskBlobs& blobs_;
+  RunCache& cache_;
   const EarlierText earlier_;
   std::vector<OutboxContents::FileChange> changes_;
-  std::map<std::string, std::uint64_t> text_ends_;  // By scratch file, with those.
-  bool has_only_text_ = false;
+  TextEnds text_ends_;  // With those.
+  std::vector<Mapping> mappings_;
+  std::optional<std::string> folder_of_step_;
 };
 
 // Whether it may be shown only once the input log makes every other attempt write the same.
-bool NeedsCommit(const TestLook& look, const ViewOfTest& view);
+bool NeedsCommit(const ViewOfTest& view);
+
+// What a test leaves that was stopped just as it ended with that result.
+ViewOfTest WholeViewOf(const TaskResult& result);
 
 // For a bench, from the record of its `before`, if it has one.
 EarlierText TextOfBefore(const std::optional<StepRecord>& before);

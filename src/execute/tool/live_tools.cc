@@ -80,10 +80,6 @@ Result<> LiveTools::Confirm() {
   return confirmation_;
 }
 
-bool LiveTools::WasAnyKilled() const {
-  return std::ranges::any_of(tools_ | std::views::values, [](const Tool& tool) { return tool.process->WasKilled(); });
-}
-
 void LiveTools::NoteVainWait(nanoseconds length) {
   const nanoseconds time = processor_time();
   vain_wait_ = std::exchange(processor_time_before_wait_, time) == time ? vain_wait_ + length : 0ns;

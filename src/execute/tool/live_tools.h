@@ -27,8 +27,6 @@ class LiveTools final : public ToolSource {
   // What Confirm last gave. A failure stands.
   const Result<>& confirmation() const { return confirmation_; }
 
-  bool WasAnyKilled() const;
-
   // The task has waited this long for a reply that did not come, and nothing else can end its wait.
   void NoteVainWait(std::chrono::nanoseconds length);
 

@@ -31,8 +31,6 @@ class ToolProcess {
   Hold held() const { return holds_.Total(); }
   // Whether it will do nothing more until it is given input.
   bool IsBlocked() const;
-  // Whether it has ended without an exit of its own.
-  bool WasKilled() const { return AwaitEnd({}) && !status().has_exited && !status().is_unfit; }
   void Stop();
 
   // Up to 50 ms behind, until it has exited or been stopped.

@@ -1,6 +1,7 @@
 #include "runs/run/cancellations.h"
 
 #include <ranges>
+#include <set>
 
 #include "data/store/memory_blobs.h"
 
@@ -38,6 +39,34 @@ std::vector<std::uint32_t> ListCancelledTests(const InputLog& log) { return Canc
 
 std::vector<std::uint32_t> ListCancelledTests(const GivenLog& log) {
   return CancelledAmong(log.chains() | std::views::keys);
+}
+
+Result<std::vector<FileRef>> AddFilesOfCancelled(BlobSource& source, const FileRef& log, JobSpec& job) {
+  std::vector<FileRef> added;
+  if (!job.tests) return added;
+  const GivenLog given = TRY(GivenLog::Load(source, log));
+  std::set<FileRef> known(job.test_files.begin(), job.test_files.end());
+  for (const std::uint32_t test : ListCancelledTests(given)) {
+    const std::optional<LogEntry> entry = given.ChainOf(CancellationChainOf(test)).Next();
+    for (const auto& [name, file] : entry ? TRY(CancellationIn(*entry)).files : decltype(Cancellation::files)()) {
+      if (file.size > 0 && known.insert(file).second) added.push_back(file);
+    }
+  }
+  job.test_files.insert(job.test_files.end(), added.begin(), added.end());
+  return added;
+}
+
+void KeepCancelledToFilesOf(const JobSpec& job, InputLog& log) {
+  const std::set<FileRef> known(job.test_files.begin(), job.test_files.end());
+  const auto is_foreign = [&](const auto& file) { return file.second.size > 0 && !known.contains(file.second); };
+  for (const std::uint32_t test : ListCancelledTests(log)) {
+    std::optional<Cancellation> cancellation = FindCancellation(log, test);
+    if (!cancellation || std::erase_if(cancellation->files, is_foreign) == 0) continue;
+    const TaskId chain = CancellationChainOf(test);
+    log.Rename([&](const TaskId& task) { return task == chain ? std::nullopt : std::optional(task); });
+    const LogEntry entry = EntryOf(*cancellation);
+    CHECK(log.Append(chain, Hash(), {&entry, 1}));
+  }
 }
 
 Result<Bytes> SaveLogOfTest(const InputLog& log, std::uint32_t test) {

@@ -2,6 +2,7 @@
 // an attempt may still be extending.
 #pragma once
 
+#include "execute/task/spec.h"
 #include "execute/task/test_view.h"
 #include "runs/run/given_log.h"
 
@@ -20,6 +21,12 @@ std::optional<Cancellation> FindCancellation(const InputLog& log, std::uint32_t 
 // In order.
 std::vector<std::uint32_t> ListCancelledTests(const InputLog& log);
 std::vector<std::uint32_t> ListCancelledTests(const GivenLog& log);
+
+// For a job that is given that log: adds the files of its cancelled tests to the job's, and returns those that are new.
+// The run that made the log has them among its outputs.
+Result<std::vector<FileRef>> AddFilesOfCancelled(BlobSource& source, const FileRef& log, JobSpec& job);
+// Takes any other files out of a given log, since only the job's own are known to be its user's. An excerpt has none.
+void KeepCancelledToFilesOf(const JobSpec& job, InputLog& log);
 
 // See TestReply::input_log. kBadInput if that would be too large for a reply.
 Result<Bytes> SaveLogOfTest(const InputLog& log, std::uint32_t test);

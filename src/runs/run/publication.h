@@ -10,6 +10,9 @@ namespace tine {
 
 // Some of a log that was shown while its test ran. See ShownText.
 struct ShownPiece {
+  // From level 11, as its `offset`: it is a whole file that the test left for a cancel.
+  static constexpr std::uint64_t kLeft = UINT64_MAX;
+
   std::uint32_t test = 0;
   std::string test_name;
   std::string log;

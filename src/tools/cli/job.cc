@@ -14,6 +14,7 @@
 #include "execute/program/program.h"
 #include "execute/task/plusargs.h"
 #include "net/deadline.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/log_by_name.h"
 #include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
@@ -262,9 +263,12 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   TRY(AddTestList(list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);
   if (!given_logs_list_) return {};
-  auto& [log, source] = other_files_.front();
-  spec_.given_log = log = TRY(MatchLogByName(log, *given_logs_list_, list, *source, *blobs));
-  source = blobs;
+  const auto [log, source] = other_files_.front();
+  spec_.given_log = TRY(MatchLogByName(log, *given_logs_list_, list, *source, *blobs));
+  other_files_.front() = {*spec_.given_log, blobs};
+  for (const FileRef& left : TRY(AddFilesOfCancelled(*blobs, *spec_.given_log, spec_.job))) {
+    other_files_.emplace_back(left, source);
+  }
   return {};
 }
 

@@ -85,7 +85,7 @@ class Supervisor {
   // Once Compute has failed.
   Result<RunRecord> Salvage(const Error& why) {
     TRY(published_.state());
-    tests_.TakePartingLooks(/*nodes=*/{}, /*stop=*/{});
+    tests_.TakePartingLooks(/*stop=*/{});
     tine::Salvage salvage = run_.Gather({});
     salvage.packed = node_.checkpoints().Finish();
     node_.progress().AddPacksTo(salvage.packed);
@@ -96,7 +96,7 @@ class Supervisor {
       return boost::icl::contains(node_.progress().saved_children(), child);
     };
     const SalvageRoom room{home_.vault().FreeBytes(), is_saved};
-    TRY(tests_.AddTo(salvage, {home_.vault(), room.free_bytes / 4}));
+    TRY(tests_.AddTo(salvage, home_.vault(), room.free_bytes / 4));
     RunRecord record = TRY(RecordWithSalvage(published_.builder(), why, salvage, room, home_.vault()));
     record.forked_by_others = last_report_.forked;
     return record;
@@ -140,7 +140,7 @@ class Supervisor {
       std::this_thread::sleep_for(LastReport::kPollInterval);
       last_report_ = engine_.PrepareForAbort(manifest_.id, /*is_first=*/false);
     }
-    tests_.TakePartingLooks(/*nodes=*/{}, /*stop=*/{});
+    tests_.TakePartingLooks(/*stop=*/{});
   }
 
   RunningTests::Hooks HooksForTests() {
@@ -152,6 +152,7 @@ class Supervisor {
       return entry ? node_.BeginChain(chain, *entry) : Result<>();
     };
     return {.look = look,
+            .workers = [] { return std::vector<NodeId>(); },
             .log = log,
             .read_log = std::bind_front(&LoneNode::SaveLogOfTest, &node_),
             .find_cancellation = std::bind_front(&LoneNode::FindCancellation, &node_),
@@ -290,7 +291,7 @@ class Supervisor {
   Clock::time_point next_save_ = start_ + 200ms;
   Clock::time_point next_look_ = next_save_;
   TestLogCopier test_logs_{run_, home_.vault()};
-  ShownFolder shown_folder_{home_, manifest_.id};
+  ShownFolder& shown_folder_ = node_.shown_folder();
   RunningTests tests_{run_, manifest_.spec, HooksForTests()};
   const TestRequests requests_{home_, manifest_.id};
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
@@ -316,7 +317,8 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   if (spec.given_log) given_log = TRY(GivenLog::Load(home.vault(), *spec.given_log));
   const std::vector<std::uint32_t> cancelled =
       given_log ? ListCancelledTests(*given_log) : std::vector<std::uint32_t>();
-  LoneNode node(home, world, std::move(given_log), TRY(ListedTools::FromEnvironment()), std::move(mirrors));
+  LoneNode node(home, manifest.id, world, std::move(given_log), TRY(ListedTools::FromEnvironment()),
+                std::move(mirrors));
   const std::unique_ptr<Engine> engine = Engine::Start(TRY(EngineOptions(home, limits)), node, /*transport=*/nullptr);
   const std::unique_ptr<LedRun> run = TRY(engine->Lead(
       {.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job, .name = spec.name}));

@@ -4,7 +4,11 @@
 
 namespace tine {
 
-Result<Blob> LoneNode::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) { return vault_.Get({hash}); }
+Result<Blob> LoneNode::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {
+  Result<Blob> blob = vault_.Get({hash});
+  Result<Blob> of_cancelled_test = blob ? blob : shown_folder_.Get({hash});
+  return of_cancelled_test ? of_cancelled_test : blob;
+}
 
 Result<Blob> LoneNode::FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& /*stop*/) {
   Result<Blob> blob = FindSaved(ticket, hash);

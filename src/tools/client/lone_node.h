@@ -7,6 +7,7 @@
 #include "runs/run/task_log.h"
 #include "tools/client/lone_checkpoints.h"
 #include "tools/client/lone_progress.h"
+#include "tools/client/shown_folder.h"
 
 namespace tine {
 
@@ -14,12 +15,13 @@ namespace tine {
 // other node to which anything could leave before that.
 class LoneNode : public RunServices, private LogStore {
  public:
-  LoneNode(Home& home, World& world, std::optional<GivenLog> given_log, ListedTools tools,
+  LoneNode(Home& home, RunId run, World& world, std::optional<GivenLog> given_log, ListedTools tools,
            std::shared_ptr<Mirrors> mirrors)
       : vault_(home.vault()),
         checkpoints_(home),
         progress_(home.vault()),
         spool_(home.scratch_folder(), std::move(mirrors)),
+        shown_folder_(home, run),
         world_(world),
         given_log_(std::move(given_log)),
         tools_(std::move(tools)) {}
@@ -38,6 +40,7 @@ class LoneNode : public RunServices, private LogStore {
   void SaveCheckpoints(EndedCheckpoints ended) override { checkpoints_.Add(std::move(ended)); }
 
   LoneCheckpoints& checkpoints() { return checkpoints_; }
+  ShownFolder& shown_folder() { return shown_folder_; }
   LoneProgress& progress() { return progress_; }
 
   // Puts what has been recorded so far in the vault.
@@ -55,6 +58,7 @@ class LoneNode : public RunServices, private LogStore {
   LoneCheckpoints checkpoints_;
   LoneProgress progress_;
   Spool spool_;
+  ShownFolder shown_folder_;
   World& world_;
   const std::optional<GivenLog> given_log_;
   const ListedTools tools_;

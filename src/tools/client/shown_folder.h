@@ -16,7 +16,7 @@ class ShownFolder final : public BlobSink, public BlobSource {
   ShownFolder(const Home& home, RunId run);
 
   Result<Hash> Put(ByteView bytes) override;
-  Result<Blob> Get(const Ref& ref) override;
+  Result<Blob> Get(const Ref& ref) override;  // From any thread.
   // Replaces what it had in one step. It keeps only their blobs.
   Result<> Commit(const std::vector<ShownPiece>& pieces);
   // Leaves out any piece that has been lost.

@@ -3,6 +3,7 @@
 #include "compute/trail/selection.h"
 #include "data/store/file_cursor.h"
 #include "net/deadline.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
 #include "tools/client/local_world.h"
@@ -30,17 +31,18 @@ Result<> CheckFiles(SavedRun& saved, bool large) {
 Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_bytes,
                      std::optional<Excerpt> excerpt = {}) {
   const Manifest& manifest = saved.manifest();
-  const RunSpec spec{.job = manifest.spec.job,
-                     .given_log = manifest.input_log,
-                     .name = NameOfReplay(manifest.id),
-                     .user = manifest.spec.user,
-                     .priority = kPriorityOfWaitingUser,
-                     .submit_time = WallClock(),
-                     .timeout = excerpt ? manifest.spec.timeout : std::nullopt,
-                     .attended = true,
-                     .trail_bytes = trail_bytes,
-                     .excerpt = excerpt,
-                     .groups = manifest.spec.groups};
+  RunSpec spec{.job = manifest.spec.job,
+               .given_log = manifest.input_log,
+               .name = NameOfReplay(manifest.id),
+               .user = manifest.spec.user,
+               .priority = kPriorityOfWaitingUser,
+               .submit_time = WallClock(),
+               .timeout = excerpt ? manifest.spec.timeout : std::nullopt,
+               .attended = true,
+               .trail_bytes = trail_bytes,
+               .excerpt = excerpt,
+               .groups = manifest.spec.groups};
+  if (!excerpt) TRY(saved.Explained(manifest.input_log, AddFilesOfCancelled(saved, manifest.input_log, spec.job)));
   if (!service.StoreAll(spec, Manifest{.spec = spec}.Files(), saved)) {  // One by one, an error can name its file.
     for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(spec, file, saved)));
   }

@@ -8,6 +8,7 @@
 #include "execute/task/placeholders.h"
 #include "execute/task/plusargs.h"
 #include "execute/task/variables.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/given_log.h"
 #include "runs/run/log_by_name.h"
 #include "tools/report/outcome_text.h"
@@ -268,6 +269,7 @@ Result<RunId> RerunJob::Submit(RunService& keeper, RunService& service, RunSpec 
   spec.job = job_;
   if (list_) TRY(AddTestList(*list_, made, spec.job));
   if (log_) spec.given_log = TRY(WriteFile(made, *log_));
+  const auto left = log_ ? TRY(AddFilesOfCancelled(made, *spec.given_log, spec.job)) : std::vector<FileRef>();
   spec.test_count = list_ ? 1 : 0;
   spec.has_waivers = list_ && !list_->WaiversOf(setup()).empty();
   spec.groups = sources_.front()->manifest.spec.groups.value_or(Words());
@@ -279,6 +281,9 @@ Result<RunId> RerunJob::Submit(RunService& keeper, RunService& service, RunSpec 
     const Words groups = saved.groups.value_or(Words());
     std::erase_if(*spec.groups, [&](const std::string& group) { return std::ranges::count(groups, group) == 0; });
     std::vector<FileRef> its = saved.Files();
+    for (const auto& [name, file] : source->manifest.record.files) {
+      if (std::ranges::count(left, file) > 0) its.push_back(file);
+    }
     std::erase_if(its, [&](const FileRef& file) { return lacking.erase(file) == 0; });
     BlobSource& blobs = *open.emplace_back(TRY(keeper.OpenBlobs(source->manifest)));
     if (std::ranges::count(its, job_.program) > 0) TRY(CheckRulesOfProgram(blobs));

@@ -2,6 +2,7 @@
 #include "toolchain/guest/linux/unstored_bytes.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "toolchain/guest/exit.h"
@@ -19,6 +20,35 @@ constinit Lazy<PrivateMap<Address, Mapping>> mappings;  // By first page. They d
 
 // Outputs that lack stores which this task could see in an inherited mapping, until it unmapped that.
 constinit Lazy<PrivateSet<PrivateString>> lacking_stores;
+
+constinit abi::Array<abi::MappedOutput> mapped_outputs asm("__tine_mapped_outputs") = {};
+constinit Lazy<PrivateVector<abi::MappedOutput>> mapped_output_entries;
+
+bool WritesOutput(const Mapping& mapping) { return mapping.writes_file() && mapping.file.is_output(); }
+
+// Calls `change`, which may change `mappings`. The node may read `mapped_outputs` at any instruction.
+void ChangeMappings(bool concerns_outputs, const auto& change) {
+  if (!concerns_outputs) return change();
+  const auto publish = [](auto& field, std::uint64_t value) {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    *static_cast<volatile std::uint64_t*>(&field) = value;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  };
+  publish(mapped_outputs.size, 0);
+  change();
+  mapped_output_entries->clear();
+  for (const auto& [begin, mapping] : *mappings) {
+    if (!WritesOutput(mapping)) continue;
+    mapped_output_entries->push_back(
+        {ArrayOf(StoredNameOf(mapping.file.path)), {begin, mapping.pages.size()}, mapping.offset});
+  }
+  publish(mapped_outputs.address, AddressOf(mapped_output_entries->data()));
+  publish(mapped_outputs.size, mapped_output_entries->size());
+}
+
+void Erase(const Mapping& mapping) {
+  ChangeMappings(WritesOutput(mapping), [&] { mappings->erase(mapping.pages.begin); });
+}
 
 Range Common(Range a, Range b) { return {std::max(a.begin, b.begin), std::min(a.end, b.end)}; }
 
@@ -68,7 +98,11 @@ bool ShowsOwnScratchFile(const Mapping& mapping) {
   return same;
 }
 
-void Insert(const Mapping& mapping) { mappings->insert_or_assign(mapping.pages.begin, mapping); }
+void Insert(const Mapping& mapping) {
+  const auto old = mappings->find(mapping.pages.begin);
+  ChangeMappings(WritesOutput(mapping) || (old != mappings->end() && WritesOutput(old->second)),
+                 [&] { mappings->insert_or_assign(mapping.pages.begin, mapping); });
+}
 
 void KeepPart(Mapping mapping, Range pages) {
   if (pages.empty()) return;
@@ -99,7 +133,7 @@ void SetMapping(const Mapping& mapping) {
     if (begin == mapping.pages.begin || !other.is_shared_file() || other.file.path != mapping.file.path) continue;
     if (!(mapping.writable || other.writable) || Common(mapping.part_of_file(), other.part_of_file()).empty()) continue;
     const PrivateString path = mapping.file.path;
-    mappings->erase(mapping.pages.begin);
+    Erase(mapping);
     FailTask(path + " is mapped twice with MAP_SHARED, and neither mapping would show stores to the other; unmap one");
   }
 }
@@ -107,7 +141,7 @@ void SetMapping(const Mapping& mapping) {
 void ForgetMappings(Range pages) {
   for (Mapping& mapping : MappingsIn(pages)) {
     WriteBackLast(mapping);
-    mappings->erase(mapping.pages.begin);
+    Erase(mapping);
     if (mapping.depth < task.depth) task.unmapped_inherited->push_back(Common(mapping.pages, pages));
     KeepPart(mapping, {mapping.pages.begin, pages.begin});
     KeepPart(mapping, {pages.end, mapping.pages.end});
@@ -160,7 +194,7 @@ void RedirectMappings(const File& from, const File& file) {
     // No join will take this task's stores to the parent's mapping, so it delivers them itself.
     if (file.is_output() && mapping.may_write_file() && !task.is_root() && !task.origin->keeps_heap)
       mapping.depth = task.depth;
-    mapping.file = file;
+    ChangeMappings(mapping.shared && mapping.writable, [&] { mapping.file = file; });
   }
 }
 
