@@ -33,7 +33,6 @@ def promise_no_abort(outcome, cause):
     promise(outcome.result["status"] != "aborted" or cause not in outcome.result["reason"], outcome.result)
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="H3301: each cancelled test's last text stays in the lead's memory")
 def test_hung_tests_can_be_cancelled_one_by_one(tine, compile_program, tmp_path):
     hung = {f"hung{number:02}": [str(number)] for number in range(30)}
     tests = write_list(tmp_path, hung | {"sound": []})

@@ -61,7 +61,6 @@ def test_a_cancelled_test_keeps_all_of_a_long_log_that_was_shown(service, compil
     service.check("replay", run)
 
 
-@pytest.mark.xfail(strict=True, reason="L3003: a test that is cancelled by itself keeps only 4 MiB of what nobody had read")
 def test_a_cancelled_test_keeps_a_long_log_that_nobody_had_read(tine, compile_program, tmp_path):
     run = tine.submit("--tests", write_list(tmp_path, {"long": [str(LINES), "0"]}), compile_program(WRITER))
     try:
@@ -249,7 +248,6 @@ def test_a_stopped_bench_keeps_a_synced_page_from_the_middle_of_a_mapping(tine, 
     assert kept == bytes(2 * 4096) + b"last\n".ljust(2 * 4096, b"\0")
 
 
-@pytest.mark.xfail(strict=True, reason="W3547: a look does not see what was written through a mapping and not synced")
 def test_a_stopped_bench_keeps_what_it_had_stored_to_a_mapping(tine, compile_program, tmp_path):
     assert files_after_cancel(tine, compile_program(SAYS_AND), tmp_path, "unsynced")["one/sim.log"].strip(b"\0") == b"last\n"
 
@@ -283,7 +281,6 @@ def test_a_command_that_is_given_up_for_its_memory_keeps_its_text(tine, tmp_path
 
 @needs_disks
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, reason="L3540: a bench that is given up for its memory is not looked at")
 def test_a_bench_that_is_given_up_for_its_memory_keeps_its_text(cluster_on_disks, compile_program, tmp_path):
     ended = cluster_on_disks(["512m"]).run("--tests", write_list(tmp_path, {"one": ["leak"]}), compile_program(SAYS_AND))
     assert ended.files.get("one/stdout.log") == b"done\n"

@@ -112,7 +112,6 @@ def test_a_signal_to_every_process_leaves_a_test_that_waits_for_a_tool_its_files
     assert is_whole(files["one/stdout.log"], LINES) and files["one/wave.vcd"] == b"wave\n"
 
 
-@pytest.mark.xfail(strict=True, reason="L3611: the parting look is at a later attempt, which has not come as far")
 def test_a_test_that_started_again_for_its_tool_keeps_what_it_had_written(tine, compile_program, tmp_path):
     slow_to_start = BENCH + "\nconst long spun = [] { volatile long i = 0; while (i < 8'000'000'000) i = i + 1; return i; }();"
     running = start_with_tool(tine, compile_program(slow_to_start), tmp_path, "sleep 600")

@@ -18,7 +18,6 @@ int main() {
 LAST_WORDS_ARE_OLD_S = 17
 
 
-@pytest.mark.xfail(strict=True, reason="L3761: what a test left when it gave way is not all used")
 @pytest.mark.parametrize("kind, what", [("bench", []), ("command", []), ("bench", ["--task", "t"])], ids=["bench", "command", "alone"])
 def test_a_test_that_gave_way_keeps_its_logs(kind, what, start_cluster, compile_program, tmp_path):
     cluster, program = start_cluster(1, "--slots", 1), compile_program(BENCH)
