@@ -198,7 +198,6 @@ int main() {
     assert [task for task in ended if f"r{task[2:]}" not in files] == []
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="L3636: `rm` does not wait for the holders of shown text, and forgets them")
 def test_a_run_that_is_removed_while_the_holders_of_its_text_are_down_comes_back_with_it(start_cluster, compile_program, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(7, *SMALL, *site.flags)

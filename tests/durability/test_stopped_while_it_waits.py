@@ -1,4 +1,4 @@
-"""L3761: a test that gave way to urgent work, and is stopped while it waits for a core, should keep its logs."""
+"""L3761: a test that gave way to urgent work, and is stopped while it waits for a core, keeps its logs."""
 
 import time
 
@@ -18,10 +18,12 @@ int main() {
 LAST_WORDS_ARE_OLD_S = 17
 
 
-@pytest.mark.parametrize("kind, what", [("bench", []), ("command", []), ("bench", ["--task", "t"])], ids=["bench", "command", "alone"])
+@pytest.mark.parametrize("kind", ["bench", "command"])
+@pytest.mark.parametrize("what", [[], ["--task", "t"]], ids=["run", "test"])
 def test_a_test_that_gave_way_keeps_its_logs(kind, what, start_cluster, compile_program, tmp_path):
     cluster, program = start_cluster(1, "--slots", 1), compile_program(BENCH)
-    run = cluster.submit("--tests", write_list(tmp_path, {"t": hung_command() if kind == "command" else []}), program)
+    test, programs = (hung_command(), []) if kind == "command" else ([], [program])
+    run = cluster.submit("--tests", write_list(tmp_path, {"t": test}), *programs)
     await_verdicts(cluster, run, t="running")
     time.sleep(2)  # Reading its logs would save them.
     urgent = cluster.submit("--priority", 5, "--tests", write_list(tmp_path, {"urgent": []}), program)

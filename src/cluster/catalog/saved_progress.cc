@@ -27,7 +27,7 @@ std::vector<FileRef> SavedProgress::Files() const {
   if (quick_answers.size > 0) files.push_back(quick_answers);
   std::set<FileRef> named(files.begin(), files.end());
   for (const ShownPiece& piece : published.shown) {
-    if (named.insert(piece.bytes).second) files.push_back(piece.bytes);
+    if (piece.bytes.size > 0 && named.insert(piece.bytes).second) files.push_back(piece.bytes);
   }
   return files;
 }

@@ -71,7 +71,7 @@ std::vector<NodeId> WithSelf(std::vector<NodeId> workers, const Catalog& catalog
 // This may take days, so it comes before the run takes its turn.
 void AwaitProgress(const Catalog& catalog, const ProgressPlace& place, const Computation::Hooks& hooks,
                    const std::stop_token& stop) {
-  ProgressSource source(catalog, place, hooks.may_await, stop);
+  ProgressSource source(catalog, place, hooks.say_awaited, stop);
   std::ignore = SavedProgress::Load(source, place.file);
   while (catalog.vault.FreeBytes() < kLeastUsefulBytes && !stop.stop_requested()) {
     hooks.entry.leave_full_disk();
@@ -161,7 +161,7 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
 
 Result<> Computation::TakeOver(const ProgressPlace& place, const std::stop_token& stop) {
   const Account::Scope scope(run_->account());
-  ProgressSource source(catalog_, place, hooks_.may_await, stop);
+  ProgressSource source(catalog_, place, hooks_.say_awaited, stop);
   const Result<> resumed = [&]() -> Result<> {
     const SavedProgress saved = TRY(progress_.Load(place, source));
     ++published_count_;
@@ -301,7 +301,8 @@ void Computation::SaveProgress(const std::stop_token& stop) {
 
 void Computation::AwaitHoldersOfPacks(const std::stop_token& stop) {
   for (std::vector<NodeId> away; !(away = packs_->AwaitedHolders()).empty();) {
-    if (!hooks_.may_await(away) || !Sleep(200ms, stop)) break;
+    hooks_.say_awaited(away);
+    if (!Sleep(200ms, stop)) break;
   }
   hooks_.log.say_wait(std::nullopt);
 }
@@ -338,7 +339,9 @@ Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, 
     AwaitHoldersOfPacks(stop);
     RunRecord record = TRY(SaveWhatCanBeRead(why, free_bytes, stop));
     const std::vector<NodeId> unreached = packs_->TakeUnreached();
-    if (unreached.empty() || !hooks_.may_await(unreached) || !Sleep(1s, stop)) return record;
+    if (unreached.empty()) return record;
+    hooks_.say_awaited(unreached);
+    if (!Sleep(1s, stop)) return record;
   }
 }
 

@@ -23,7 +23,7 @@ class Computation {
     LeadLog::Hooks log;
     ProgressKeeper::EntryHooks entry;
     TextVisitor show;  // Is given the run's text as it comes, from its start. May be empty.
-    ProgressSource::MayAwait may_await;
+    ProgressSource::SayAwaited say_awaited;
   };
 
   // Both take over what the last lead had saved, and wait for as long as that takes.

@@ -242,14 +242,13 @@ Computation::Hooks Lead::ComputationHooks() {
                     .start_again = start_again,
                     .on_stored = check_quota,
                     .sent = sent_progress_},
-          .may_await = std::bind_front(&Lead::MayAwait, this)};
+          .say_awaited = std::bind_front(&Lead::SayAwaited, this)};
 }
 
-bool Lead::MayAwait(std::span<const NodeId> holders) {
-  if (known().entry.binned) return false;
+// It waits even in the bin, from which it may be restored. A purge ends the wait.
+void Lead::SayAwaited(std::span<const NodeId> holders) {
   SayWait(fmt::format("its saved tasks and text on {}; start any of those, or remove them if they are lost",
                       NameNodes(holders)));
-  return true;
 }
 
 bool Lead::HasTimedOutLocked(Deadline now) const {

@@ -55,7 +55,7 @@ class Lead {
   Result<> ComputeAnswer(RunEntry claimed);
   Computation::Hooks ComputationHooks();
   Recorder::Hooks RecorderHooks();
-  bool MayAwait(std::span<const NodeId> holders);
+  void SayAwaited(std::span<const NodeId> holders);
   bool HasTimedOutLocked(Deadline now) const;
   // Whether the disk is too full for the record of an abort, which would cost the run its saved tasks.
   bool NeedsRoomForAbort() const;

@@ -17,8 +17,9 @@ Result<Blob> ProgressSource::Get(const Ref& ref) {
     if (stop_.stop_requested()) break;
     std::vector<NodeId> awaited = holders_;
     std::erase_if(awaited, [view = catalog_.peers.view()](NodeId node) { return view->IsWilling(node); });
-    has_given_up_ = blob.error().kind == ErrorKind::kNotFound || !may_await_(awaited.empty() ? holders_ : awaited);
+    has_given_up_ = blob.error().kind == ErrorKind::kNotFound;
     if (has_given_up_) return blob;
+    say_awaited_(awaited.empty() ? holders_ : awaited);
     remote_.reset();
   } while (Sleep(kBetweenTries, stop_));
   return Fail(ErrorKind::kCancelled, "stopped");

@@ -11,13 +11,13 @@ namespace tine {
 // waits until a holder gives the blob, or each has been removed or has said that it lacks it. Not thread-safe.
 class ProgressSource : public BlobSource {
  public:
-  // Says for which nodes the run waits. False if it has been removed, and so need not wait.
-  using MayAwait = std::function<bool(std::span<const NodeId>)>;
+  // Says for which nodes the run waits.
+  using SayAwaited = std::function<void(std::span<const NodeId>)>;
 
-  ProgressSource(const Catalog& catalog, const ProgressPlace& place, MayAwait may_await, const std::stop_token& stop)
+  ProgressSource(const Catalog& catalog, const ProgressPlace& place, SayAwaited say_awaited, const std::stop_token& stop)
       : catalog_(catalog),
         holders_(place.holders),
-        may_await_(std::move(may_await)),
+        say_awaited_(std::move(say_awaited)),
         stop_(stop),
         errand_(catalog.peers, stop) {}
 
@@ -29,7 +29,7 @@ class ProgressSource : public BlobSource {
  private:
   const Catalog& catalog_;
   std::vector<NodeId> holders_;
-  const MayAwait may_await_;
+  const SayAwaited say_awaited_;
   const std::stop_token stop_;
   Errand errand_;
   std::optional<RemoteBlobs> remote_;
