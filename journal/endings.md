@@ -14,18 +14,43 @@ These were weighed by reading. Only the last was built.
 |---|---|
 | The old lead passes its looks to the next | It does nothing for a lead that dies |
 | The lead saves them with the run's progress | That goes through its own disk, which may be the full one. Every running test's waveform would pass through one node |
-| **The test's node keeps them, and packs the files** | Built, as `StoppedTests`. Any lead that asks gets the same answer, so a look can be repeated though it ends a command |
+| **The test's node keeps them, and packs the files** | Built, as `TestsOnNode`. Any lead that asks gets the same answer, so a look can be repeated though it ends a command |
 
-There are two looks. The first is small, needs no disk, and is what the test leaves if all else fails. Only if that was partial does the node write all the files to its cache, and hand them to the `PackSaver` as it does a test's own.
-So an ordinary cancel costs nothing more. Without a cluster, the record is written from that cache.
+A parting look gives the hashes of all the files, and a few MiB of their bytes, which need no disk and are what the test leaves if all else fails. Only if those are not all does the node hand the files to the `PackSaver`, as it does a test's own.
+So an ordinary cancel costs nothing more. Without a cluster, the record is written from the cache.
 
-The scheduler also stops tests for its own reasons, among them an abort that no lead has prepared. So the engine takes a small look before it stops any test's attempt, and waits up to 250 ms for it.
-To read the task's memory after the stop was the other option. Its process is then dead, and its pager may be in the middle of a fault.
+## An attempt leaves its files on its way out
+
+The scheduler, the memory budget, the disk and a dying tool all stop tests too, and the run may be aborted before another attempt has come as far.
+
+| Option | Why, or why not |
+|---|---|
+| Take a look of 256 KiB before each stop, and keep the last 32 | Built first, at 56e2a1e5. Each kind of stop needed its own call and its own wait, and five bugs stayed open: L3003, L3540, L3611, L3761 and W3547 |
+| Take a whole look before each stop | A test that fails for its memory has already failed when anybody knows |
+| **The attempt seals its files wherever it returns an error** | Built. There is one such place for a bench and one for a command, so no kind of stop can miss it |
+
+Sealing is cheap, since all but a file's last chunks are blobs already. So nothing needs a cap, and the node keeps only hashes. Four things had to be true for it.
+
+- **The process must be alive.** A stop no longer kills a test at once. A bench ends at its next interruption, and a command as if it had timed out, which makes its kernel hand over its files. After 4 s either is killed.
+- **Memory must be readable after any failure.** `Pager::Abandon` makes reads map and evict nothing. A slot whose load failed is passed over.
+- **No write may be half made.** An outbox that was being emptied is laid over the files again, from the sizes before. A write that fails leaves no zeros at a file's end.
+- **Its blobs must stay.** A test that fills the disk used to lose them all at once. Now the others wait while it leaves, and its files are spared up to an eighth of what it had spilled.
+
+Of two attempts, the one with more text is kept, and then the one with more bytes. So a file that a later attempt has cut shorter, with no more text, is kept as the earlier attempt had it.
 
 ## A cancel of one test
 
-Its result is a function of one entry of the input log, so that `--input-log` and a replay give the same hash. If that entry named files in a pack, a rerun in another run or home could not make them.
-So the entry still has the bytes. All that was shown is now among them, compressed. What nobody had read is still cut to 4 MiB, and that part of L3003 is open.
+Its result is a function of one entry of the input log, so that `--input-log` and a replay give the same hash. That entry had the bytes, which stayed in the lead's memory ([H3301](bugs/H3301-cancelling-tests-aborts-their-list.md)).
+
+| Option | Why, or why not |
+|---|---|
+| Leave the files out of the result and the hash | A rerun would lack them, and records would have two kinds of file |
+| Put the bytes back into the log that a rerun is given | A run with a large waveform could not be replayed |
+| The entry names a pack of the test's node | The second try could read it only on the lead, and a run without a cluster would need another way |
+| **The entry names files that are saved with the run's progress** | Built. The second try reads them as it does an input, so its result is packed as any other is. A rerun has them among its job's files |
+
+The lead merges them with what was shown, by the code that does so at an abort, and saves them before it decides. A rerun on a cluster may name only its job's own files, since the log is its user's to write.
+Below level 11 the entry still has the bytes, because a node of 0.7.0 may make the result.
 
 ## A test that has ended
 

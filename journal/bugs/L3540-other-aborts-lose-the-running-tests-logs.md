@@ -1,6 +1,6 @@
 # L3540: an abort that was no cancel kept no log of any running test
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of clusters under faults.
 
@@ -8,14 +8,8 @@
 
 **Cause:** Only a cancel, a timeout and `--max-failures` took a parting look.
 
-**Fix:** [A node looks at a test before it stops it](../endings.md), for whatever reason, and every abort asks for that. A command that fails by itself leaves its text, and so does a bench that lacks a tool.
+**Fix:** [Every attempt that ends with no result leaves its whole files](../endings.md#an-attempt-leaves-its-files-on-its-way-out) on its node, and every abort asks for those. A bench's outbox is read without mapping anything, so it does not matter which call of the pager has failed.
 
-What is left: a bench that is given up for its memory leaves only what had been shown, since its memory may then be in no state to be read. Its latest text is in that memory, in the outbox, which only a call empties. The others leave at most 256 KiB beyond that.
+**Test:** `tests/durability/test_every_ending.py`, and `tests/durability/test_random_endings.py`, whose oracle is a plain run.
 
-**Test:** `tests/durability/test_every_ending.py`. `test_a_bench_that_is_given_up_for_its_memory_keeps_its_text` is expected to fail.
-
-**Cost:** A test's attempt may run for up to 250 ms after the scheduler has stopped it.
-
-**Breaks:** P157.
-
-**Known issue:** A bench that is given up for its memory keeps only the text that somebody had read, and an abort that is no cancel or timeout keeps only 256 KiB more of a running test.
+**Cost:** A test's attempt may run for up to 4 s after it has been stopped, and usually does for under 100 ms. While a test that filled the disk leaves, the run's other tasks on that node wait to write.

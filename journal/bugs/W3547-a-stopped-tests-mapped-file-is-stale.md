@@ -1,6 +1,6 @@
 # W3547: a stopped bench's mapped file lacks what was written through the mapping
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of clusters under faults.
 
@@ -8,14 +8,8 @@
 
 **Cause:** A mapping is a copy in the task's memory, and a look reads only what the node and the outbox have. `msync` did nothing, since the task's own reads see the copy.
 
-**Fix:** `msync` writes back what has changed in those pages, if they are of the task's own mapping of an output.
+**Fix:** The runtime keeps a table of its writable shared mappings of outputs, which the node finds by its symbol and lays over a stopped test's files. The table is empty while it changes, so it can be read at any instruction. `msync` also writes back, for `tine logs`.
 
-What is left: stores since the last `msync`, which Linux would keep. A look would have to read the table of mappings from the task's heap, at any instruction.
+**Test:** `tests/durability/test_every_ending.py`.
 
-**Test:** `tests/durability/test_every_ending.py`, where `test_a_stopped_bench_keeps_what_it_had_stored_to_a_mapping` is expected to fail.
-
-**Cost:** Such an `msync` compares its pages with the file, as `munmap` does.
-
-**Breaks:** P157.
-
-**Known issue:** A bench that is stopped lacks what it has stored to a shared mapping of a file since its last `msync`.
+**Cost:** Each change to such a mapping writes that table again. A stopped test's mapped pages are read and hashed. A bench must be built again to have the table.

@@ -4,12 +4,14 @@ import os
 import random
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from harness.images import shell_image
 from harness.listed import by_name, write_list
+from harness.live import await_text, hung_command
 from harness.processes import wait_until
 
 WRITER = Path(__file__).resolve().parents[1] / "lists/random_writer.cc"
@@ -44,8 +46,6 @@ def job_of(kind, folder, arguments, plain_writer, compile_program):
 def case_of(seed):
     kind, ending = KINDS[seed % len(KINDS)], ENDINGS[seed // len(KINDS) % len(ENDINGS)]
     is_alone = ending == "signal" or (ending.startswith("cancel") and random.Random(seed).random() < 0.5)
-    if ending.startswith("gave_way") and kind in ("before", "after"):
-        kind = "bench" if kind == "before" else "command"  # A step keeps its slot's memory, and does not leave.
     return pytest.param(seed, kind, ending, is_alone, id=f"{seed}-{kind}-{ending}", marks=[] if is_alone else [pytest.mark.cluster])
 
 
@@ -66,8 +66,11 @@ def test_a_stopped_test_keeps_what_a_plain_run_had_written(seed, kind, ending, i
     wait_until(lambda: "reached" in service("logs", run, "--task", "t", "--file", "stderr.log").stdout, "it has come so far")
     urgent = None
     if ending.startswith("gave_way"):
-        urgent = service.submit("--priority", 5, compile_program("int main() { for (volatile bool hangs = true; hangs;) continue; }"))
-        wait_until(lambda: "since another has its slot" in service.node_logs(), "it has given way")
+        leaves = kind in ("bench", "command")  # A step only stands still, and so does a test in its first seconds.
+        time.sleep(2 if leaves else 0)
+        urgent = service.submit("--priority", 5, "--tests", write_list(tmp_path, {"urgent": hung_command()}))
+        await_text(service, urgent, "urgent")
+        wait_until(lambda: not leaves or by_name(service, run)["t"]["verdict"] == "waiting", "it has left its node", timeout_s=30)
     if running:
         os.kill(running.pid, signal.SIGTERM)
         running.wait()

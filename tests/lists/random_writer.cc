@@ -14,7 +14,8 @@ int main(int argc, char** argv) {
     if (done == count || (argc > 5 && done == std::stoul(argv[4]))) break;
     const std::size_t most = random() % 4 == 0 ? std::stoul(argv[3]) : 100;
     std::string bytes(random() % most, '\n');
-    for (std::size_t i = 0; i + 1 < bytes.size(); ++i) bytes[i] = i % 64 == 63 ? '\n' : static_cast<char>('0' + random() % 10);
+    for (std::size_t i = 0; i + 1 < bytes.size(); ++i)
+      bytes[i] = i % 64 == 63 ? '\n' : static_cast<char>('0' + random() % 10);
     std::FILE* const own = random() % 8 == 0 ? std::fopen(("part" + std::to_string(done)).c_str(), "w") : nullptr;
     std::FILE* const file = own != nullptr ? own : files[random() % files.size()];
     std::fwrite(bytes.data(), 1, bytes.size(), file);

@@ -18,7 +18,7 @@ constexpr auto kBeforeTry = 1s;
 Result<> LookAfter(const Catalog& catalog, ProgressKeeper::EntryHooks hooks, const std::stop_token& stop) {
   const RunEntry entry = hooks.read();
   if (!entry.progress) return {};
-  ProgressSource source(catalog, *entry.progress, [](std::span<const NodeId> /*holders*/) { return true; }, stop);
+  ProgressSource source(catalog, *entry.progress, [](std::span<const NodeId> /*holders*/) {}, stop);
   std::atomic<bool> has_dropped_files = false;
   hooks.start_again = [&] { has_dropped_files = true; };
   hooks.on_stored = nullptr;

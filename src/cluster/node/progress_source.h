@@ -14,7 +14,8 @@ class ProgressSource : public BlobSource {
   // Says for which nodes the run waits.
   using SayAwaited = std::function<void(std::span<const NodeId>)>;
 
-  ProgressSource(const Catalog& catalog, const ProgressPlace& place, SayAwaited say_awaited, const std::stop_token& stop)
+  ProgressSource(const Catalog& catalog, const ProgressPlace& place, SayAwaited say_awaited,
+                 const std::stop_token& stop)
       : catalog_(catalog),
         holders_(place.holders),
         say_awaited_(std::move(say_awaited)),
