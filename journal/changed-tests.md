@@ -8,6 +8,9 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 
 | Change | Verdict |
 |---|---|
+| `test_a_test_that_gave_way_keeps_its_logs` ([L3761](bugs/L3761-a-test-that-gave-way-loses-its-logs.md)) | Its command's case named a program too, so it was refused before it began. It now runs, and a command is also cancelled by itself |
+| `test_a_cluster_takes_commands_only_once_its_upgrade_is_finished` ([H3520](bugs/H3520-upgraded-clients-cannot-run-commands.md)) | It asserted the bug at level 10. That case now has steps around a bench of rules 16, which must still be refused |
+| `Kept`, in `shown_text_test.cc` ([endings.md](endings.md)) | It follows the code, and still demands that a cancel and an abort leave the same |
 | `CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain` now reads its copies ([spilling.md](spilling.md)) | It only put them. A copy that was dropped unread was fetched too soon, and is no sign of a table. Its demands are the same |
 | `BulkDataStaysAndAWiderForkEarnsMoreOfTheRest`, and `OnlyTheLatestHeadsAreRemembered...` ([the-index.md](the-index.md)) | The bounds of the first are the same, but a fork now sends all of its small blobs or none. The second has ten times the heads, since the bound is now in bytes |
 | In `ANewLossOvertakesABacklog` each run of the backlog has a file of its own, where all shared one ([NOA1](bugs/NOA1-repair-falls-behind.md)) | Its demands are the same. Runs that only follow a shared file no longer fill a holder's four messages, which the test needs before the loss |

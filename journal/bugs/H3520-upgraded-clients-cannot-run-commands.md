@@ -1,10 +1,6 @@
 # H3520: once the clients are upgraded, lists of commands are refused until `finish-upgrade`
 
-**Status:** open
-
-**Known issue:** Between the upgrade of a client and `tine cluster finish-upgrade`, its lists with commands or steps are refused; submit those with the earlier release's `tine`.
-
-**Breaks:** P80.
+**Status:** fixed
 
 **Found by:** an independent tester of upgrades.
 
@@ -12,6 +8,9 @@
 
 **Cause:** Such a list brings the client's own kernel, which needs the client's rules. The client asked only for the level that first had commands.
 
-**Tried:** It is now refused before it is submitted, with advice that works, and the steps of an upgrade say so. To run it, a client would have to keep the earlier release's kernel too.
+**Fix:** The kernel does only what its node asks for, so it also serves rules 15 and a node of 0.7.0. What needed level 11 was the empty bench that forks the commands. The build now also gives that the number 15, and a client uses that one below level 11.
+Such a run is judged by rules 15, as one from the earlier client is. Steps around a bench that the new compiler has built still need level 11, as that bench does.
 
-**Test:** `test_an_upgraded_client_can_run_commands_before_the_upgrade_is_finished` in `tests/linux_commands/test_commands_on_a_cluster.py`. `test_a_cluster_takes_commands_only_once_its_upgrade_is_finished` shows the refusal.
+**Test:** `test_an_upgraded_client_can_run_commands_before_the_upgrade_is_finished` in `tests/linux_commands/test_commands_on_a_cluster.py`, and `tests/upgrades/test_commands_beside_the_last_release.py`, which has nodes of 0.7.0.
+
+**Cost:** One more small file in the package.

@@ -139,19 +139,24 @@ def test_long_files_that_are_not_delivered_leave_the_disk(cluster_on_disks, fold
 
 @pytest.mark.cluster
 @pytest.mark.parametrize(("release", "level"), [("d6533750", 9), ("f1de0823", 10)])
-def test_a_cluster_takes_commands_only_once_its_upgrade_is_finished(folder, tmp_path, release, level):
-    job = "--tests", write_list(folder, {"t": {}}, image=str(shell_image()), command="true")
+def test_a_cluster_takes_commands_only_once_its_upgrade_is_finished(folder, tmp_path, compile_program, release, level):
+    """At level 10 that holds only for steps around a bench of the new rules."""
+    keys, programs = ({"command": "true"}, []) if level == 9 else ({"after": "true"}, [compile_program("int main() {}")])
+    job = "--tests", write_list(folder, {"t": {}}, image=str(shell_image()), **keys), *programs
     thaw(release, "cluster", tmp_path / "c")
     with cluster_in_own_network(tmp_path / "c") as cluster:
         refused = cluster.up(3).run(*job)
-        assert refused.code == 2 and f"needs level 11, and the cluster is at level {level}; use the earlier" in refused.stderr, refused
+        assert refused.code == 2 and f"needs level {level + 1}, and the cluster is at level {level}; use the earlier" in refused.stderr, refused
         cluster.check("cluster", "finish-upgrade")
         cluster.check("run", *job)
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H3520: a client has only its own release's kernel")
 def test_an_upgraded_client_can_run_commands_before_the_upgrade_is_finished(folder, tmp_path):
     thaw("f1de0823", "cluster", tmp_path / "c")
     with cluster_in_own_network(tmp_path / "c") as cluster:
-        cluster.up(3).check("run", "--tests", write_list(folder, {"t": {}}, image=str(shell_image()), command="true"))
+        tests = {"good": {"command": "echo said; echo logged > sim.log"}, "bad": {"command": "exit 3"}}
+        ran = cluster.up(3).run("--tests", write_list(folder, tests, image=str(shell_image())))
+        assert "1 passed, 1 failed" in ran.stderr and (ran.files["good/stdout.log"], ran.files["good/sim.log"]) == (b"said\n", b"logged\n"), ran
+        cluster.check("cluster", "finish-upgrade")
+        cluster.check("replay", ran.result["run"])

@@ -132,13 +132,16 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   if (!done || !(done->family->spec || child.is_root())) {
     return HintFor(want, Oversees(want) ? Kind::kWait : Kind::kDenied);
   }
+  // A cancelled test's second try makes only its files. Whoever wants more is of its first, and is about to be stopped.
+  const bool is_cancelled = link_.ticket()->job.tests && child.depth() == 1 && !done->assignment.grants.empty();
+  if (is_cancelled && (want.reader || want.ref.origin != child)) return HintFor(want, Kind::kWait);
   // Only a remake that has ended, and still not brought the blob, counts against the task.
   const auto count_denial = [&] {
     std::set<std::uint32_t>& generations = denials_[{child, want.ref.hash}];
     generations.insert(done->record->generation);
     return generations.size();
   };
-  if (want.denied && count_denial() > kMostDenials) {
+  if (want.denied && !is_cancelled && count_denial() > kMostDenials) {
     link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));
   } else if (!tasks_.forks().IsPausing(child)) {
     // A lead that is saving the answer wants many at once. After one try elsewhere, it runs where it is sure to be of

@@ -88,6 +88,18 @@ ImageStack::Entry ImageStack::At(const fs::path& real) const {
   return {};
 }
 
+std::vector<std::string> ListPaths(ByteView image) {
+  const Index index(image);
+  std::vector<std::string> paths(index.count());
+  for (std::uint64_t number = 0; number < index.count(); ++number) {
+    const abi::ImageEntry folder = index.Entry(number);
+    for (std::uint64_t child = folder.start; S_ISDIR(folder.mode) && child < folder.start + folder.size; ++child) {
+      paths[child] = paths[number] + "/" + std::string(index.Name(child));
+    }
+  }
+  return paths;
+}
+
 std::optional<fs::path> FindPrivateFile(ByteView image) {
   const Index index(image);
   for (std::uint64_t number = 0; number < index.count(); ++number) {

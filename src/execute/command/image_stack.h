@@ -36,5 +36,7 @@ class ImageStack {
 
 // The path of a file, in an image whose index has been checked, that only its owner may read.
 std::optional<std::filesystem::path> FindPrivateFile(ByteView image);
+// The path of each entry of such an image. That of its root is empty.
+std::vector<std::string> ListPaths(ByteView image);
 
 }  // namespace tine

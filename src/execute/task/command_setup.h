@@ -34,8 +34,11 @@ struct CommandPlace {
   std::string folder;  // Where they start: the list's, as a real and absolute path.
   TraitsByName input_traits;
   std::map<std::uint32_t, TraitsByName> file_traits;  // By the place of their set in TestList::file_sets.
+  // Only for an export of one test: the real paths of the `files` and `expect` of all tests of the list's file, chosen
+  // or not. Each may be a folder, and may have {seed}. Nothing, in a run of an earlier release.
+  std::optional<std::vector<std::string>> listed_paths;
   TINE_FIELDS(kernel, folder)
-  TINE_ADDED_FIELDS(input_traits, file_traits)
+  TINE_ADDED_FIELDS(input_traits, file_traits, listed_paths)
   bool Valid() const { return folder == "/" || (folder.starts_with('/') && IsPlainRelativeName(folder.substr(1))); }
 };
 

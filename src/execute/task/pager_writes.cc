@@ -226,7 +226,8 @@ Result<bool> Pager::MapWithoutEvicting(BlockIndex block, Need need) {
     TRY(MapRunToRead(block, *source));
     return true;
   }
-  WritableBlock* writable = writable_.Add(block, source && source->is_zero() ? Use::kWrite : Use::kRead, /*beyond_own=*/false);
+  WritableBlock* writable =
+      writable_.Add(block, source && source->is_zero() ? Use::kWrite : Use::kRead, /*beyond_own=*/false);
   if (writable != nullptr) TRY(Load(block, *writable));
   return writable != nullptr;
 }

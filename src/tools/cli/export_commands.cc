@@ -64,7 +64,8 @@ Result<> ExportTest(RunService& service, RunId run, const std::string& test, con
   const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::temp_directory_path(no_folder)));
   const std::unique_ptr<RunService> home = TRY(OpenStandalone(scratch.path() / "home", {}));
   const RunId made = TRY(MakeRunOfOneTest(service, run, test, *home, interruption.token()));
-  if (TRY(SavedJob::Read(*home, made))->list->commands && !TRY(service.Summarise(run)).choice.empty())
+  const std::optional<CommandPlace> commands = TRY(SavedJob::Read(*home, made))->list->commands;
+  if (commands && !commands->listed_paths && !TRY(service.Summarise(run)).choice.empty())
     Console().Say("tine: warning: the export has the list's folder, with the files of any tests that the run left out");
   return ExportRun(*home, made, flags.file, flags);
 }

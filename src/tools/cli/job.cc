@@ -98,8 +98,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto live_files = TRY(ParseLiveFiles(flags.live));
   std::optional<ListFile> list;
   if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
-  // It brings this release's kernel.
-  if (list && list->HasCommands()) TRY(saved_runs.CheckHasLevel(kLevelOfFindings, "a list with commands or steps"));
+  if (list && list->HasCommands()) TRY(saved_runs.CheckHasLevel(kLevelOfCommands, "a list with commands or steps"));
   if (flags.most_failures > 0) TRY(saved_runs.CheckHasLevel(kLevelOfCommands, "--max-failures"));
   Job job;
   std::error_code ignored;
@@ -126,7 +125,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     spec.timeout = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(*flags.timeout_seconds));
   }
 
-  TRY(job.AddProgram(flags, list));
+  TRY(job.AddProgram(flags, list, saved_runs));
   if (flags.input_log) {
     // Its live files are in the log, and may be long gone.
     TRY(job.TakeLogFrom(saved_runs, *flags.input_log));
@@ -207,15 +206,20 @@ bool Job::IsPrivate(const fs::path& path, const struct stat& status) const {
   return !is_program && IsInClosedFolder(fs::canonical(path, ignored), bases_);
 }
 
-Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
+Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list, RunService& service) {
   const bool is_named = !flags.program.empty();
   if (!is_named && !list) return Fail(ErrorKind::kBadInput, "name a PROGRAM, or give --tests a list of commands");
   if (list) TRY(CheckFitsCommandLine(*list, is_named, !spec_.job.arguments.empty()));
-  const fs::path path = is_named ? flags.program : EmptyBenchPath();
+  const Result<> has_level =
+      list && list->HasCommands() ? service.CheckHasLevel(kLevelOfFindings, "a bench of this release's") : Result<>();
+  if (!has_level && has_level.error().kind != ErrorKind::kBadInput) return has_level;
+  // The kernel does only what its node asks for, so it serves the rules of the level before too.
+  const fs::path path = is_named ? flags.program : has_level ? EmptyBenchPath() : SupportFile("empty-bench-15");
   TRY(CheckCouldBeProgram(path));
   spec_.job.program = TRY(AddFile(path));
   const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(user_files_, spec_.job.program).ReadAll()));
   if (descriptor) rules_version_ = descriptor->rules_version;
+  if (rules_version_ >= kRulesOfFindings) TRY(has_level);
   return CheckProgram(path, descriptor, flags, list);
 }
 

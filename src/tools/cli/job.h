@@ -73,7 +73,7 @@ class Job {
  private:
   Result<FileRef> AddFile(const std::filesystem::path& path);
   bool IsPrivate(const std::filesystem::path& path, const struct stat& status) const;
-  Result<> AddProgram(const JobFlags& flags, const std::optional<ListFile>& list);
+  Result<> AddProgram(const JobFlags& flags, const std::optional<ListFile>& list, RunService& service);
   Result<> AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs);
   // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the variables, the inputs
   // and the list.

@@ -159,12 +159,41 @@ class Compiler {
   std::unordered_map<std::string, FileRef> files_;  // By path.
 };
 
+// With wherever the links below it lead. A test that was not chosen may name what does not exist.
+void AddRealPaths(const std::filesystem::path& path, std::set<std::string>& paths) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  const fs::path real = fs::weakly_canonical(fs::absolute(path, error), error);
+  if (error || !paths.insert(real.has_filename() ? real : real.parent_path()).second) return;
+  fs::recursive_directory_iterator below(real, fs::directory_options::skip_permission_denied, error);
+  for (; !error && below != end(below); below.increment(error)) {
+    if (std::error_code ignored; below->is_symlink(ignored)) AddRealPaths(below->path(), paths);
+  }
+}
+
+std::vector<std::string> ListedPathsOf(const ListFile& file) {
+  std::set<std::filesystem::path> named;
+  const auto add = [&](std::span<const ListFile::NamedPath> some) {
+    for (const ListFile::NamedPath& one : some) named.insert(one.path);
+  };
+  for (const Section& top : file.tops) add(top.files);
+  for (const Section& test : file.tests) {
+    const Section filled = WithTopAndName(file, test).value_or(test);
+    add(filled.files);
+    if (filled.expect) add(*filled.expect);
+  }
+  std::set<std::string> paths;
+  for (const std::filesystem::path& path : named) AddRealPaths(path, paths);
+  return {paths.begin(), paths.end()};
+}
+
 }  // namespace
 
 Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
                              const FileSet& inputs, const AddListedFile& add_file, ListImages& images) {
   std::vector<ChosenTest> tests = TRY(ChooseTests(file, choice, run_seed));
   TestList list = TRY(Compiler(file, inputs, add_file, images).Compile(std::move(tests), run_seed));
+  if (list.commands) list.commands->listed_paths = ListedPathsOf(file);
   if (choice.seed_multiplier != 1) list.seed_multiplier = choice.seed_multiplier;
   return list;
 }

@@ -1,8 +1,10 @@
 #include "tools/why/blanked_images.h"
 
+#include <re2/re2.h>
 #include <sys/stat.h>
 
 #include <cstring>
+#include <deque>
 #include <ranges>
 #include <set>
 
@@ -10,6 +12,7 @@
 #include "data/store/memory_blobs.h"
 #include "data/store/scratch_blobs.h"
 #include "execute/command/image_index.h"
+#include "execute/command/image_stack.h"
 
 namespace tine {
 namespace {
@@ -38,7 +41,37 @@ Result<FileRef> HashOfPart(const FileReader& image, std::uint64_t begin, std::ui
   return std::move(writer).Finish();
 }
 
-Result<Blanks> FindInImage(const std::set<FileRef>& files, const FileRef& image, BlobSource& source) {
+// See CommandPlace::listed_paths.
+class ListedPaths {
+ public:
+  explicit ListedPaths(std::span<const std::string> paths) : paths_(paths.begin(), paths.end()) {
+    for (const std::string& path : paths) {
+      std::string pattern = RE2::QuoteMeta(path);
+      if (RE2::GlobalReplace(&pattern, R"(\\\{seed\\\})", "[0-9]+") > 0) seeded_.emplace_back(pattern, RE2::Latin1);
+    }
+  }
+
+  // It, or a folder that it is in.
+  bool Has(std::string path) const {
+    for (; !path.empty(); path.resize(path.rfind('/'))) {
+      const auto matches = [&](const RE2& pattern) { return RE2::FullMatch(path, pattern); };
+      if (paths_.contains(path) || std::ranges::any_of(seeded_, matches)) return true;
+    }
+    return false;
+  }
+
+ private:
+  std::set<std::string> paths_;
+  std::deque<RE2> seeded_;
+};
+
+struct Choice {
+  std::set<FileRef> own;
+  std::set<FileRef> others;
+  ListedPaths listed;
+};
+
+Result<Blanks> FindInImage(const Choice& choice, const FileRef& image, BlobSource& source) {
   const FileReader reader(source, image);
   const abi::ImageHeader header = TRY(ReadImageHeader(TRY(reader.ReadRange(0, sizeof(abi::ImageHeader))), image.size));
   Bytes index = TRY(reader.ReadRange(0, abi::ImageIndexBytes(header)));
@@ -46,11 +79,15 @@ Result<Blanks> FindInImage(const std::set<FileRef>& files, const FileRef& image,
   std::vector<abi::ImageEntry> entries(header.entry_count);
   std::memcpy(entries.data(), &index[sizeof(header)], std::span(entries).size_bytes());
   Blanks found;
-  for (abi::ImageEntry& entry : entries) {
-    const auto alike = files.lower_bound({.size = entry.size});
-    if (!S_ISREG(entry.mode) || entry.size == 0 || alike == files.end() || alike->size != entry.size) continue;
+  const std::vector<std::string> paths = ListPaths(index);
+  for (auto path = paths.begin(); abi::ImageEntry & entry : entries) {
+    const bool is_listed = choice.listed.Has(*path++);
+    const auto alike = choice.others.lower_bound({.size = entry.size});
+    const bool may_be_copy = alike != choice.others.end() && alike->size == entry.size;
+    if (!S_ISREG(entry.mode) || entry.size == 0 || (!is_listed && !may_be_copy)) continue;
     const std::uint64_t end = entry.start + entry.size;
-    if (!files.contains(TRY(HashOfPart(reader, entry.start, end)))) continue;
+    const FileRef contents = TRY(HashOfPart(reader, entry.start, end));
+    if (choice.own.contains(contents) || (!is_listed && !choice.others.contains(contents))) continue;
     found.extents[end] = entry.start;
     entry.mode = abi::kModeOfWithheldFile;
   }
@@ -81,14 +118,16 @@ Result<FileRef> Blanked(const Blanks& blanks, const FileReader& image, BlobSink&
 Result<SavedJob> BlankOtherTestsFiles(SavedJob run, std::uint32_t test, BlobSource& source, RunService& home) {
   TestList& list = *run.list;
   TestSetup& own = list.setups[list.tests[test].setup];
-  std::set<FileRef> others;
-  for (const TestSetup& setup : list.setups) others.merge(FilesOf(list, setup));
-  for (const FileRef& file : FilesOf(list, own)) others.erase(file);
+  if (!list.commands) return run;
+  Choice choice{.own = FilesOf(list, own),
+                .listed = ListedPaths(list.commands->listed_paths.value_or(std::vector<std::string>()))};
+  for (const TestSetup& setup : list.setups) choice.others.merge(FilesOf(list, setup));
+  if (list.commands->listed_paths) list.commands->listed_paths->clear();
   std::error_code no_folder;  // ScratchBlobs will then say so.
   ScratchBlobs scratch(std::filesystem::temp_directory_path(no_folder), kMostBytesInMemory);
   for (std::optional<CommandSetup>* command : {&own.command, &own.before, &own.after}) {
     for (FileRef& image : *command ? (*command)->images : std::span<FileRef>()) {
-      const Blanks blanks = TRY(FindInImage(others, image, source));
+      const Blanks blanks = TRY(FindInImage(choice, image, source));
       if (blanks.extents.empty()) continue;
       image = TRY(Blanked(blanks, FileReader(source, image), scratch));
       TRY(home.Store(run.manifest.spec, image, scratch));

@@ -306,6 +306,7 @@ Hash RerunJob::Digest() const {
     each.cost_seconds.reset();
     each.memory_bytes.reset();
   }
+  if (list && list->commands) list->commands->listed_paths.reset();
   return HashBytes(Encode(job, list));
 }
 
