@@ -51,6 +51,7 @@ Result<> Attempt::EmptyOutbox() {
   // Files come first, since the text may pass its limit.
   for (const OutboxContents::FileChange& change : outbox_.file_changes()) TRY(Apply(change, files_));
   // A test's streams are separate files.
+  if (test_.is_test() && !outbox_.texts().empty()) TRY(test_.NoteOrder(outbox_.texts()));
   TRY(test_.is_test() ? AddTexts(OneForEachStream(outbox_.texts()), test_) : AddTexts(outbox_.texts(), test_));
   latest_ = Latest::kOutboxTaken;
   return outbox_.texts().empty() || test_.is_test() ? Result<>() : PublishOrHoldText();

@@ -35,7 +35,7 @@ Result<std::unique_ptr<TaskTimeline>> TaskTimeline::Open(PastRun& past, const Ta
 bool TaskTimeline::SoonPassesItsLog() {
   constexpr std::chrono::seconds kPatience(30);
   const PastTask& task = *generations_[0].task;
-  if (!task.past().log().ChainOf(task.id()).Next()) return false;
+  if (task.past().saved().is_going() || !task.past().log().ChainOf(task.id()).Next()) return false;
   const std::stop_source stop;
   auto end = StartAsync([&] { return Replay({0, task.starts().back()}, {}, stop.get_token()); });
   const bool has_ended = end.wait_for(kPatience) == std::future_status::ready;
@@ -136,6 +136,10 @@ Result<std::vector<TaskStretch>> TaskTimeline::StretchesThrough(std::uint64_t ev
   return CutAfterLast(is_early, [](const TaskStretch&) { return true; });
 }
 
+Result<std::vector<TaskStretch>> TaskTimeline::StretchesUpTo(const When& when) {
+  return when.evaluation ? StretchesThrough(*when.evaluation) : StretchesUntil(when.time.value_or(kNever));
+}
+
 Result<Halt> TaskTimeline::ReplayThrough(std::uint64_t evaluation, const ReplayPlan& plan,
                                          const std::stop_token& stop) {
   return Replay(TRY(StretchesThrough(evaluation)).back(), plan, stop);
@@ -169,7 +173,7 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
   const std::uint64_t inherited = generations_.size() > 1 ? generations_[1].last_evaluation : 0;
   const auto is_the_moment = [&](const Halt& end) {
     if (end.simulation.is_evaluating != 0) return true;
-    return !when.time && (end.why == Why::kFailure || end.simulation.evaluations == inherited) &&
+    return !when.time && (end.why != Why::kExit || end.simulation.evaluations == inherited) &&
            has_model(end.simulation);
   };
   std::optional<TaskMoment> moment;
@@ -183,7 +187,8 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
     }
     return {};
   };
-  const Halt halt = TRY(Replay(TRY(StretchesUntil(time)).back(), plan, stop));
+  if (when.evaluation) plan.orders = {.until_evaluation = *when.evaluation};
+  const Halt halt = TRY(Replay(TRY(StretchesUpTo(when)).back(), plan, stop));
   if (time != 0 && when.time) TRY(halt.CheckHasTime());
   const std::uint64_t evaluation = halt.evaluations_ended();
   if (!moment || (!moment->is_at_end && moment->evaluation != evaluation)) {
