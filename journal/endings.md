@@ -52,6 +52,19 @@ Its result is a function of one entry of the input log, so that `--input-log` an
 The lead merges them with what was shown, by the code that does so at an abort, and saves them before it decides. A rerun on a cluster may name only its job's own files, since the log is its user's to write.
 Below level 11 the entry still has the bytes, because a node of 0.7.0 may make the result.
 
+## What it costs
+
+`tine cancel --task` of a bench that nobody had read, in seconds by the clock. There were three runs of each, old and new at the same moment, at a load of about 70 on 32 cores.
+
+| Its log | Before, which kept 4 MiB at most | After |
+|---|---|---|
+| 700 bytes, no cluster | 0.30 to 0.34 | 0.33 to 0.39 |
+| 700 bytes, three nodes | 0.28 to 0.29 | 0.37 to 0.78 |
+| 99 MB, no cluster | 0.37 to 0.38 | 8.6 to 9.7 |
+| 99 MB, three nodes | 0.5 to 3.0 | 1.1 to 2.8 |
+
+Without a cluster each chunk is a file, and those were synced one at a time. They are now synced 64 at a time.
+
 ## A test that has ended
 
 Judging can take minutes, so the judge answers looks between chunks. From then until the lead has the result, nobody can answer, and the lead took that for a test with no files ([L3550](bugs/L3550-a-test-that-is-stopped-while-it-is-judged-loses-its-files.md)).

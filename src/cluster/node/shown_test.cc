@@ -243,8 +243,9 @@ TEST(Shown, TheWaitEndsWhenTheHoldersAreRemovedOrTheRunIsPurged) {
       cluster.RunFor(2min);
       if (siege.run().entry().stage != RunStage::kOpen) cluster.Breach("it has ended in the bin without them");
     }
-    scenario.Finish("they are given up",
-                    [&] { is_purged ? siege.run().client().Purge() : scenario.administrator().RemoveByForce(holders); });
+    scenario.Finish("they are given up", [&] {
+      is_purged ? siege.run().client().Purge() : scenario.administrator().RemoveByForce(holders);
+    });
     const RunStage last = is_purged ? RunStage::kRemoved : RunStage::kSettled;
     scenario.Await("it ends", [&] { return siege.run().entry().stage == last; });
   });

@@ -208,7 +208,7 @@ Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
 
 void Job::CheckPrivacy(const fs::path& path, Use use) {
   if (private_file_ || path.native().starts_with(SupportFile("").native())) return;
-  struct stat status {};
+  struct stat status{};
   const bool is_there = stat(path.c_str(), &status) == 0;
   // A packed folder has no name. A live file may be made or filled later.
   if (use != Use::kLive && (!is_there || !S_ISREG(status.st_mode) || status.st_nlink == 0 || status.st_size == 0))

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/small_file.h"
+#include "base/worker_pool.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -10,6 +11,7 @@ namespace {
 
 constexpr const char* kList = "pieces";
 constexpr std::uint8_t kListVersion = 1;
+constexpr std::size_t kSyncsAtOnce = 64;
 
 bool IsAbsent(const std::filesystem::path& path) { return access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
 
@@ -38,7 +40,11 @@ Result<Blob> ShownFolder::Get(const Ref& ref) {
 Result<> ShownFolder::Commit(const std::vector<ShownPiece>& pieces) {
   TRY(MakePrivateFolder(folder_.parent_path()));
   // Many at once take far less time than each as it is written.
-  for (const Hash& hash : unsynced_) TRY(SyncFolder(folder_ / hash.Hex()));
+  const std::vector<Hash> fresh(unsynced_.begin(), unsynced_.end());
+  std::vector<Result<>> synced(fresh.size());
+  ForEachInParallel(fresh.size(), kSyncsAtOnce,
+                    [&](std::size_t i) { synced[i] = SyncFolder(folder_ / fresh[i].Hex()); });
+  for (const Result<>& one : synced) TRY(one);
   if (!unsynced_.empty()) TRY(SyncFolder(folder_));
   unsynced_.clear();
   std::map<FileRef, std::vector<Hash>> blobs_of;
