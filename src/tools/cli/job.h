@@ -77,7 +77,7 @@ class Job {
   Result<FileRef> AddFile(const std::filesystem::path& path);
   // For each file whose contents reach the run.
   void CheckPrivacy(const std::filesystem::path& path, Use use);
-  Result<> AddProgram(const JobFlags& flags, const std::optional<ListFile>& list);
+  Result<> AddProgram(const JobFlags& flags, const std::optional<ListFile>& list, RunService& service);
   Result<> AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs);
   // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the variables, the inputs
   // and the list.
