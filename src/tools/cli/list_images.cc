@@ -75,7 +75,7 @@ std::optional<fs::path> FollowIn(const ImageStack& images, const fs::path& link)
 fs::path EmptyBenchPath() { return SupportFile("empty-bench"); }
 
 std::optional<FileTraits> TraitsOf(const fs::path& file) {
-  struct stat status {};
+  struct stat status{};
   if (stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   FileTraits traits = {.mode = static_cast<std::uint16_t>((status.st_mode & ALLPERMS) | S_IRUSR),
                        .time_ns = TimeOf(status)};

@@ -40,7 +40,7 @@ CallResult Statx(int folder, Address path, int flags, unsigned /*wanted*/, User<
   const auto stamp = [](const timespec& time) {
     return statx_timestamp{time.tv_sec, static_cast<std::uint32_t>(time.tv_nsec)};
   };
-  struct statx answer {};
+  struct statx answer{};
   answer.stx_mask = STATX_BASIC_STATS;
   answer.stx_blksize = status.st_blksize;
   answer.stx_nlink = status.st_nlink;

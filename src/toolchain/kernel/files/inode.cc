@@ -42,7 +42,7 @@ std::string Inode::Path() const {
 
 struct stat Inode::Status() {
   LookForMappedWrites();
-  struct stat status {};
+  struct stat status{};
   status.st_dev = 1;
   status.st_ino = number;
   status.st_mode = mode;
