@@ -8,6 +8,10 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 
 | Change | Verdict |
 |---|---|
+| `Shown.TheWaitEndsWhenTheHoldersAreRemovedOrTheRunIs`, now `...IsPurged` ([L3636](bugs/L3636-rm-gives-up-text-that-absent-nodes-have.md)) | It asserted the bug. It now demands that the run still waits in the bin, and that a purge ends it |
+| `test_a_test_that_gave_way_keeps_its_logs` ([L3761](bugs/L3761-a-test-that-gave-way-loses-its-logs.md)) | Its command's case named a program too, so it was refused before it began. It now runs, and a command is also cancelled by itself |
+| `test_a_cluster_takes_commands_only_once_its_upgrade_is_finished` ([H3520](bugs/H3520-upgraded-clients-cannot-run-commands.md)) | It asserted the bug at level 10. That case now has steps around a bench of rules 16, which must still be refused |
+| `Kept`, in `shown_text_test.cc` ([endings.md](endings.md)) | It follows the code, and still demands that a cancel and an abort leave the same |
 | `OnlyShortTasksWithLittleDataWhoseSiblingsHaveWaited...` lost its "little data" ([whole-stretches.md](whole-stretches.md)) | Overtaken: tasks with much data now give up their slots too, and the bytes on their way bound them. Its other three cases are the same. Not yet read by a second reader |
 | `CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain` now reads its copies ([spilling.md](spilling.md)) | It only put them. A copy that was dropped unread was fetched too soon, and is no sign of a table. Its demands are the same |
 | `BulkDataStaysAndAWiderForkEarnsMoreOfTheRest`, and `OnlyTheLatestHeadsAreRemembered...` ([the-index.md](the-index.md)) | The bounds of the first are the same, but a fork now sends all of its small blobs or none. The second has ten times the heads, since the bound is now in bytes |

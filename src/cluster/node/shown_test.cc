@@ -231,16 +231,23 @@ TEST(Shown, ACancelStopsTheTasksAndWaitsForTheHoldersHoweverLongTheyAreDown) {
   });
 }
 
-TEST(Shown, TheWaitEndsWhenTheHoldersAreRemovedOrTheRunIs) {
+TEST(Shown, TheWaitEndsWhenTheHoldersAreRemovedOrTheRunIsPurged) {
   CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
     Siege siege(cluster, scenario, Regression(/*hangs=*/true));
     const std::vector<NodeId> holders = LoseLeadAndHolders(cluster, scenario, siege.run(), kForever);
     siege.run().AllowLoss();
     siege.Cancel();
+    const bool is_purged = cluster.dice().OneIn(2);
+    if (is_purged) {
+      scenario.Finish("it is removed", [&] { siege.run().client().Stop(/*remove=*/true); });
+      cluster.RunFor(2min);
+      if (siege.run().entry().stage != RunStage::kOpen) cluster.Breach("it has ended in the bin without them");
+    }
     scenario.Finish("they are given up", [&] {
-      cluster.dice().OneIn(2) ? scenario.administrator().RemoveByForce(holders) : siege.run().client().Stop(true);
+      is_purged ? siege.run().client().Purge() : scenario.administrator().RemoveByForce(holders);
     });
-    scenario.Await("it ends", [&] { return siege.run().entry().stage == RunStage::kSettled; });
+    const RunStage last = is_purged ? RunStage::kRemoved : RunStage::kSettled;
+    scenario.Await("it ends", [&] { return siege.run().entry().stage == last; });
   });
 }
 

@@ -18,7 +18,9 @@ constexpr std::uint32_t kAskedBeforeTellingAll = 4;
 
 void Directory::OnWant(NodeId from, const Want& want) {
   const Ref& ref = want.ref;
-  if (link_.options().has_blob(link_.run(), ref.hash)) {
+  // The slow holder may be this very node.
+  const bool is_about_self = want.lag > Duration() && want.failed && want.failed->node == link_.self();
+  if (!is_about_self && link_.options().has_blob(link_.run(), ref.hash)) {
     return from == link_.self() ? OnStored(ref.hash) : spread_.Give(from, want);
   }
   if (want.as_peer || ref.origin.empty()) {
@@ -142,19 +144,24 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   if (!done || !(done->family->spec || child.is_root())) {
     return HintFor(want, Oversees(want) ? Kind::kWait : Kind::kDenied);
   }
+  // A cancelled test's second try makes only its files. Whoever wants more is of its first, and is about to be stopped.
+  const bool is_cancelled = link_.ticket()->job.tests && child.depth() == 1 && !done->assignment.grants.empty();
+  if (is_cancelled && (want.reader || want.ref.origin != child)) return HintFor(want, Kind::kWait);
   // Only a remake that has ended, and still not brought the blob, counts against the task.
   const auto count_denial = [&] {
     std::set<std::uint32_t>& generations = denials_[{child, want.ref.hash}];
     generations.insert(done->record->generation);
     return generations.size();
   };
-  if (want.denied && count_denial() > kMostDenials) {
+  if (want.denied && !is_cancelled && count_denial() > kMostDenials) {
     link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));
   } else if (!tasks_.forks().IsPausing(child)) {
     // A lead that is saving the answer wants many at once. After one try elsewhere, it runs where it is sure to be of
     // use.
     const bool is_for_answer = from == link_.self() && child.depth() == 1 && !tasks_.forks().IsOpen(TaskId::Root());
     is_for_answer&& remade_elsewhere_.insert(child).second ? tasks_.RemakeAnywhere(*done) : tasks_.Remake(*done, from);
+    const Forks::Loan* stand_in = want.lag > Duration() ? tasks_.forks().FindLoan(child) : nullptr;
+    if (stand_in != nullptr) return HintFor(want, Kind::kLocated, {child, stand_in->node});
   }
   return HintFor(want, Kind::kWait);
 }
