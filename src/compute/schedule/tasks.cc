@@ -345,8 +345,7 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
   if (queued == nullptr || forks_.DeepestPending()) return true;
   if (const std::uint32_t slots = claims_.SlotsSoonIdle(); slots > 0 && offers_.CanPull()) {
     reports_.Flush(owner);
-    // Only one pull is under way at a time, so this one must speak for the slots that are idle already.
-    offers_.PullOrWait(Throttled() ? slots : std::max(slots, idle_slots - 1));
+    offers_.PullOrWait(slots);
   }
   return true;
 }
