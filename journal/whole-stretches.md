@@ -55,6 +55,13 @@ Sixteen machines, 200 GB, plain TCP 125 to 399 MB/s and 320 on average. These al
 | With none | 72.1 | 106, of which 20 for writing to new machines' memory | 0 |
 | Stand-ins bounded, and thefts | **46.4** | **61.8** | 1,187 |
 | That, with four nodes killed and two paused, 5 s apart and for 10 s each | 63.5 | 80.9 | 11,700 |
+| That, with one holder stopped for 30 ms of every 40 during the reading | 50.5 | 68.2 | 1,158 |
+| The clean run again, with stand-ins for the lead's data too | 52.6 | 67.3 | 1,511 |
+| And with a lead that counts its children less often (81b2dc0c) | 52.8 | 71.4 | 1,286 |
+| That, with four nodes killed and one paused | 50.1 | 65.5 | Not counted; 3,648 on nodes that lived |
+
+So the clean job takes 62 to 71 s, against a limit of 41, and the faults cost up to a third. No node was cut off, and the old release was not run on these machines. In the first run with faults the rate never fell below about half.
+Its last 10 s went on waiting for the lead's own data, for which nothing could then stand in. The slow holder was slowed only after the writing, so that it had its full share of the data.
 
 `bench/scale/stretches.py` was written after the formulas, and nothing was tuned on it. These are the bytes moved for each that is read, on six nodes behind links; about 0.7 are on other nodes.
 
@@ -64,6 +71,13 @@ Sixteen machines, 200 GB, plain TCP 125 to 399 MB/s and 320 on average. These al
 | After | 0.70 | 0.72 | 0.74 | 0.72 | 0.73 | 0.74 | 0.73 |
 
 The last has no bound of its own. We think that its span's end was still in a register.
+
+## What stands in the way
+
+A node reads at about 190 MB/s of the wire's 320, because **it is short of tasks**: 2 to 10 wait where 40 may, while the lead has hundreds for it. We think that this is the early pull. As a node starts its last queued task it asks for one more, and only one
+pull is under way at a time, so it gets one task for each round trip to a busy lead. 8425d554 asks for all idle slots. It was taken back, since it had not been measured at full size, where more waiting tasks had done harm before.
+
+We first blamed the lead's counting of its scattered children at every event, which was a tenth of its time on one host. That is gone, and made no difference here.
 
 ## What failed, and what was not built
 
