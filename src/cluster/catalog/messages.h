@@ -285,7 +285,7 @@ struct DropLog {
 
 // ---- To a node that might lead a run.
 
-// How many runs it has to lead, queued or running, for each of its slots.
+// How many runs it has to lead, queued or running, for each of its slots. A slow node says more.
 struct CountLeads {
   using Reply = double;
   TINE_FIELDS()

@@ -96,8 +96,10 @@ Result<std::shared_ptr<Lead>> Leads::Find(RunId run) const {
 }
 
 double Leads::RunsPerSlot() const {
+  const double speed = engine_.relative_speed();
   const std::lock_guard lock(mutex_);
-  return static_cast<double>(turns_.size()) / slots_;
+  // With the next one, it would be as loaded as a node of full speed that had so many now.
+  return ((static_cast<double>(turns_.size() + 1) / speed) - 1) / slots_;
 }
 
 std::pair<std::size_t, std::size_t> Leads::Count() const {

@@ -97,6 +97,7 @@ void Attempt::StopTiming(Outcome& outcome) {
   outcome.cost.data = {static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)), read[Phase::kData],
                        2 * read_of_parent_bytes_ > read_bytes_ ? id().task.Parent() : TaskId()};
   outcome.cost.cpu = used_.total();
+  outcome.cost.sandbox_cpu = used_.program + used_.kernel;
   outcome.cost.faults = used_.faults;
   outcome.cost.fresh_bytes = site_->cache->fresh_bytes();
   outcome.cost.phases = Apportion(read, read, used_);

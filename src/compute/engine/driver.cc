@@ -209,6 +209,11 @@ Workload Driver::workload() {
   return workload;
 }
 
+double Driver::relative_speed() {
+  const std::lock_guard lock(mutex_);
+  return scheduler_.relative_speed();
+}
+
 std::shared_ptr<Site> Driver::FindSite(RunId run) {
   const std::lock_guard lock(mutex_);
   return SiteOf(run);
@@ -474,9 +479,9 @@ void Driver::LookAtSandboxes() {
   const schedule::Duration gap = now - std::exchange(looked_at_sandboxes_, now);
   for (const auto& [serial, attempt] : attempts_) {
     const schedule::AttemptId& id = attempt->id();
-    const TurnWatch::Verdict verdict = attempt->turn_watch().Look(gap);
+    const auto [verdict, offered, used] = attempt->turn_watch().Look(gap);
+    if (offered > schedule::Duration()) scheduler_.OnTurns(id, offered, used);
     if (verdict == TurnWatch::Verdict::kCrawling) scheduler_.OnCrawling(id);
-    if (verdict == TurnWatch::Verdict::kSlow) scheduler_.OnSlow(id);
     if (verdict != TurnWatch::Verdict::kStopped) continue;
     // Its thread is not waited for: a process that is stuck in the kernel cannot even die.
     const Error error{ErrorKind::kUnavailable,
@@ -488,6 +493,7 @@ void Driver::LookAtSandboxes() {
       spdlog::info("run {}: an attempt at task {} ended: {}", ToString(id.run), id.task.ToString(), error.message);
     });
   }
+  scheduler_.OnOwnThreads(std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>(std::clock()));
 }
 
 void Driver::Start(std::shared_ptr<Lane> lane) {

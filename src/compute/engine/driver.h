@@ -36,6 +36,7 @@ class Driver final : public Engine {
   std::set<RunId> ListRunsOnDisk() override;
   void RemoveFromDisk(const std::set<RunId>& runs) override;
   Workload workload() override;
+  double relative_speed() override;
   std::uint64_t memory_bytes() override { return cache_.budget().limit_bytes(); }
 
   // Calls `event(scheduler)` under the lock, and then does what follows from it. If that includes starting attempts and

@@ -208,6 +208,8 @@ class Engine {
   virtual void RemoveFromDisk(const std::set<RunId>& /*runs*/) {}
 
   virtual Workload workload() = 0;
+  // What its tasks have lately got of a processor, over what those of other nodes get. 1 unless that is clearly less.
+  virtual double relative_speed() { return 1; }
   virtual std::uint64_t memory_bytes() { return UINT64_MAX; }
 };
 

@@ -12,6 +12,7 @@ using schedule::Effort;
 
 constexpr std::size_t kMostChildren = 1 << 17;
 constexpr std::uint32_t kWidestFork = 1 << 20;
+constexpr std::uint32_t kMostKinds = 1024;  // The sample of each is lent by itself.
 constexpr double kMostSeconds = 1e6;
 constexpr double kMostCost = 1e100;
 constexpr std::uint64_t kMostBytes = 1ULL << 48;
@@ -27,6 +28,20 @@ Effort MedianOf(const schedule::Efforts& run) {
   std::ranges::sort(efforts, std::greater(), &Effort::time);
   const std::size_t middle = boost::icl::length(run.passed) / 2;
   return middle < efforts.size() ? efforts[middle] : Effort();
+}
+
+// The `unknown` that are alone of their kind, or of one beyond the largest so many, are taken for one kind together.
+std::vector<std::uint32_t> NumberKinds(std::span<const ChildHint> hints, const std::vector<std::uint32_t>& unknown) {
+  std::map<std::uint32_t, std::vector<std::uint32_t>> by_kind;
+  for (const std::uint32_t index : unknown) by_kind[hints[index].kind.value_or(0)].push_back(index);
+  auto groups = std::ranges::to<std::vector>(std::views::values(by_kind) | std::views::as_rvalue);
+  std::ranges::stable_sort(groups, std::greater(), [](const auto& group) { return group.size(); });
+  std::vector<std::uint32_t> kinds(unknown.empty() ? 0 : hints.size(), schedule::Kinds::kNone);
+  for (std::uint32_t number = 0; const std::vector<std::uint32_t>& group : groups) {
+    for (const std::uint32_t index : group) kinds[index] = number;
+    if (group.size() > 1 && number < kMostKinds) ++number;
+  }
+  return kinds;
 }
 
 }  // namespace
@@ -69,6 +84,7 @@ schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const Chi
   std::vector<std::pair<std::uint32_t, Duration>> least_times;
   schedule::Forecast forecast;
   std::vector<std::uint32_t> guessed;
+  std::vector<std::uint32_t> unknown;
   double most_cost = 0;
   double measured_cost = 0;
   double measured_seconds = 0;
@@ -82,6 +98,7 @@ schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const Chi
       least_times.emplace_back(index, least->second.time);
     }
     effort.memory_bytes = std::min(hint.memory_bytes.value_or(effort.memory_bytes), kMostBytes);
+    if (hint.kind && !hint.cost && children.empty() && !at_least.contains(key)) unknown.push_back(index);
     if (!hint.cost) continue;
     most_cost = std::max(most_cost, CostOf(hint));
     if (past == children.end()) {
@@ -99,6 +116,7 @@ schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const Chi
   }
   for (const auto& [index, time] : least_times) forecast.children[index].RaiseTo({.time = time});
   forecast.is_guess = !guessed.empty() && !is_unit_known;
+  if (!forecast.is_guess) forecast.kinds = NumberKinds(hints, unknown);
   return forecast;
 }
 

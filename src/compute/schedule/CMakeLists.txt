@@ -16,3 +16,5 @@ tine_test(schedule SHARDS 4
   LINKS tine_schedule_testing)
 target_sources(schedule_test PRIVATE job_queue_test.cc scouting_test.cc subtrees_test.cc)
 target_sources(tine_schedule PRIVATE cancelled_tests.cc)
+target_sources(tine_schedule PRIVATE kinds.cc speed.cc)
+target_sources(schedule_test PRIVATE farm_test.cc)

@@ -15,8 +15,8 @@ constexpr Duration kBetweenChoices = 1s;
 
 }  // namespace
 
-void CheckpointCopies::OnTaken(const TaskId& task, Duration work) {
-  own_[task] = {.work = work, .taken = link_.now()};
+void CheckpointCopies::OnTaken(const TaskId& task, Duration work, bool needs_copy) {
+  own_[task] = {.work = work, .taken = link_.now(), .needs_copy = needs_copy};
   if (!holder_) next_choice_ = link_.now();
   Tick();
 }
@@ -40,7 +40,7 @@ void CheckpointCopies::Tick() {
   if (!holder_) return;
   const NodeId holder = *holder_;
   for (auto& [task, own] : own_) {
-    if (link_.now() < own.next_request) continue;
+    if (!own.needs_copy || link_.now() < own.next_request) continue;
     own.next_request = link_.now() + kBetweenRequests;
     link_.Tell(holder, KeepCheckpoint{*link_.ticket(), task, own.work});
     if (!unanswered_since_ || link_.peers().HeardSince(holder, *unanswered_since_)) unanswered_since_ = link_.now();
@@ -55,7 +55,7 @@ CheckpointCopies::State CheckpointCopies::StateOf(const TaskId& task, Time since
   const auto own = own_.find(task);
   if (own == own_.end() || own->second.taken < since) return State::kNotTaken;
   if (own->second.is_copied) return State::kCopied;
-  return holder_ ? State::kCopying : State::kNoHolder;
+  return holder_ && own->second.needs_copy ? State::kCopying : State::kNoHolder;
 }
 
 void CheckpointCopies::OnKeep(NodeId from, const KeepCheckpoint& keep) {
@@ -80,7 +80,7 @@ void CheckpointCopies::ChooseHolder() {
   if (holder_ && std::ranges::count(nodes, *holder_) > 0) return;
   holder_ = First(KeyFor(PlacementKey{~std::to_underlying(link_.run())}, link_.self()), nodes);
   unanswered_since_.reset();
-  for (auto& [task, own] : own_) own = {.work = own.work, .taken = own.taken};
+  for (auto& [task, own] : own_) own = {.work = own.work, .taken = own.taken, .needs_copy = own.needs_copy};
 }
 
 }  // namespace tine::schedule

@@ -12,8 +12,12 @@ class CheckpointCopies {
  public:
   explicit CheckpointCopies(Link& link) : link_(link) {}
 
+  // A checkpoint that was taken only so that its task could wait or move is not copied, if it has less work than this.
+  // A task that went on running would risk as much, and most that are preempted are that young.
+  static constexpr Duration kLeastWorkInsured = std::chrono::seconds(10);
+
   // The task's attempt has a checkpoint on this node's disk.
-  void OnTaken(const TaskId& task, Duration work);
+  void OnTaken(const TaskId& task, Duration work, bool needs_copy = true);
   void OnAttemptEnded(const TaskId& task) { own_.erase(task); }
   // Returns the copy's place, if that is news.
   std::optional<Checkpointed> OnKept(NodeId from, const CheckpointKept& kept);
@@ -36,6 +40,7 @@ class CheckpointCopies {
   struct Own {
     Duration work{};
     Time taken{};
+    bool needs_copy = true;
     bool is_copied = false;
     Time next_request = Time::min();
   };

@@ -37,6 +37,8 @@ struct Claim {
   std::uint32_t forked = 0;             // How many children it has had, second tries apart.
   Time checkpoint_asked = Time::min();  // When its attempt was last told to take one.
   Duration worked{};                    // Less the time, while it is running. See Claims::WorkOf.
+  Speed speed{std::chrono::seconds(6)};
+  Duration cpu_seen{};  // Its sandbox's, as far as Tasks::OnTurns has told.
   // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
   mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
 

@@ -47,6 +47,7 @@ struct Cost {
   DataUse data;
   std::uint64_t faults = 0;
   std::uint64_t fresh_bytes = 0;  // Of all the run's attempts on this node, so far. See Counts.
+  Duration sandbox_cpu{};         // Of `cpu`.
 };
 
 // The scheduler has already forgotten the attempt, and given its slot away.

@@ -274,7 +274,10 @@ void Forks::ShedResultsAhead() {
 }
 
 void Forks::OnCheckpoint(const TaskId& task, Duration done) {
-  if (Fork* fork = Find(task)) fork->order.OnCheckpoint(fork->IndexOf(task), done);
+  Fork* fork = Find(task);
+  if (fork == nullptr) return;
+  fork->order.OnCheckpoint(fork->IndexOf(task), done, icl::contains(fork->pending, fork->IndexOf(task)));
+  UpdateBacklog(*fork);
 }
 
 bool Forks::IsPending(const TaskId& task) const {
@@ -335,6 +338,10 @@ bool Forks::OnWorked(const TaskId& task, NodeId node, std::optional<Duration> wo
     }
   }
   if (loan.node == node) loan.worked = worked;
+  if (Fork* fork = worked ? Find(task) : nullptr) {
+    fork->order.OnWorked(fork->IndexOf(task), *worked);
+    UpdateBacklog(*fork);
+  }
   if (worked && task.depth() == 1) efforts_.OnGotTo(TaskId::FirstTryOf(task.number()), {.time = *worked});
   return false;
 }
@@ -396,7 +403,10 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
   racing_until_.erase(task);
   fork->pace.Observe(from, finished.took, finished.data.waited, fork->order.LengthRatio(fork->IndexOf(task)));
-  fork->order.OnFinished(fork->IndexOf(task), finished.took);
+  // That counts the work before its checkpoint, and no time that its node withheld.
+  const Duration cpu = std::get<Answer>(finished.ending).effort.time;
+  fork->order.OnFinished(fork->IndexOf(task), cpu > 0s ? cpu : finished.took);
+  if (fork->order.size() > 0) UpdateBacklog(*fork);
   if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
   if (fork->placement) {
     fork->placement->Observe(fork->IndexOf(task), from, finished);

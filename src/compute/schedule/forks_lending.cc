@@ -81,7 +81,7 @@ Outlook Forks::OutlookFor(std::uint64_t all_bytes) const {
   if (forecast_.empty()) return {};
   const Fork& fork = open_.at(forecast_.begin()->second);
   const std::optional<std::uint32_t> next = IsLentByLength(fork) ? LongestFor(fork, all_bytes) : std::nullopt;
-  return {next ? fork.order.Expected(*next) : Effort(), fork.order.work()};
+  return {next ? fork.order.Advertised(*next) : Effort(), fork.order.work()};
 }
 
 Effort Forks::Expected(const TaskId& task) const {
@@ -282,7 +282,8 @@ Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {
   const TaskId task = fork.family->ChildId(index);
   Unpend(fork, index);
   loans_[task] = {to, link_.now()};
-  return {index, fork.GrantsOf(index), again_.contains(task), {}, fork.order.Expected(index).memory_bytes};
+  return {index, fork.GrantsOf(index), again_.contains(task), {}, fork.order.Expected(index).memory_bytes,
+          fork.order.LengthOf(index)};
 }
 
 }  // namespace tine::schedule

@@ -7,6 +7,7 @@
 
 #include "compute/schedule/effects.h"
 #include "compute/schedule/peers.h"
+#include "compute/schedule/speed.h"
 
 namespace tine::schedule {
 
@@ -49,6 +50,7 @@ struct Node {
     const auto [low, high] = std::minmax({std::to_underlying(node), std::to_underlying(options.self)});
     return high < racks.size() && racks[low] == racks[high];
   }
+  double relative_speed() const { return RelativeSpeed(speed.share(), cluster); }
   Room room() const { return {options.task_bytes, options.task_bytes - std::min(reserved_bytes, options.task_bytes)}; }
 
   Options options;
@@ -56,6 +58,7 @@ struct Node {
   Time now{};
   Peers peers{options.self, now};
   Load cluster;  // As the accountant last said.
+  Speed speed{std::chrono::seconds(12)};  // That window evens out the luck of single tasks.
   std::uint64_t reserved_bytes = 0;
   std::uint32_t busy_slots = 0;
   std::uint32_t fetching = 0;  // Attempts, of all runs.

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "compute/schedule/speed.h"
+
 namespace tine::schedule {
 namespace {
 
@@ -16,6 +18,11 @@ double Nanoseconds(Duration time) { return static_cast<double>(time.count()); }
 
 LongestFirst::LongestFirst(Forecast forecast, const Indexes& pending, std::uint64_t slot_bytes)
     : forecast_(std::move(forecast)), slot_bytes_(slot_bytes) {
+  std::vector<std::uint32_t> kinds = std::move(forecast_.kinds);
+  for (std::uint32_t index = 0; index < kinds.size(); ++index) {
+    if (forecast_.children[index].memory_bytes > slot_bytes_) kinds[index] = Kinds::kNone;
+  }
+  if (Knob("KINDS", 1)) kinds_ = Kinds(std::move(kinds));
   double logarithms = 0;
   for (std::uint32_t index = 0; index < forecast_.children.size(); ++index) {
     logarithms += std::log(Nanoseconds(std::max(forecast_.children[index].time, Effort::kLeastTime)));
@@ -25,10 +32,13 @@ LongestFirst::LongestFirst(Forecast forecast, const Indexes& pending, std::uint6
 }
 
 std::optional<std::uint32_t> LongestFirst::Next(std::uint64_t most_bytes) const {
+  std::optional<std::uint32_t> by_kind = kinds_.Next();
+  if (by_kind && forecast_.children[*by_kind].memory_bytes > most_bytes) by_kind.reset();
   for (const auto& [rank, index] : pending_) {
-    if (forecast_.children[index].memory_bytes <= most_bytes) return index;
+    if (forecast_.children[index].memory_bytes > most_bytes) continue;
+    return by_kind && Advertised(*by_kind).time > -rank ? by_kind : index;
   }
-  return std::nullopt;
+  return by_kind;
 }
 
 Effort LongestFirst::Expected(std::uint32_t index) const {
@@ -36,7 +46,14 @@ Effort LongestFirst::Expected(std::uint32_t index) const {
   return {.time = Scaled(Nanoseconds(Left(index))), .memory_bytes = forecast_.children[index].memory_bytes};
 }
 
+Effort LongestFirst::Advertised(std::uint32_t index) const {
+  Effort effort = Expected(index);
+  if (GoesByKind(index) && kinds_.IsSample(index) && Knob("SAMPLE", 1)) effort.time = kLongest;
+  return effort;
+}
+
 Duration LongestFirst::LengthOf(std::uint32_t index) const {
+  if (kinds_.Has(index)) return kinds_.LengthOf(index);
   if (forecast_.children.empty() || (forecast_.is_guess && guessed_ns_ == 0)) return {};
   return Scaled(Nanoseconds(forecast_.children[index].time));
 }
@@ -48,27 +65,30 @@ double LongestFirst::LengthRatio(std::uint32_t index) const {
 }
 
 void LongestFirst::OnPending(std::uint32_t index) {
+  if (GoesByKind(index)) return kinds_.OnPending(index);
   if (forecast_.children.empty() || !IsLentAlone(index)) return;
   if (pending_.emplace(-Left(index), index).second) work_ns_ += Nanoseconds(Left(index));
 }
 
 void LongestFirst::OnGone(std::uint32_t index) {
+  kinds_.OnGone(index);
   if (pending_.empty() || pending_.erase({-Left(index), index}) == 0) return;
   work_ns_ = pending_.empty() ? 0 : work_ns_ - Nanoseconds(Left(index));
 }
 
-void LongestFirst::OnCheckpoint(std::uint32_t index, Duration done) {
+void LongestFirst::OnCheckpoint(std::uint32_t index, Duration done, bool is_pending) {
   if (forecast_.children.empty() || forecast_.is_guess) return;
-  const bool is_pending = pending_.contains({-Left(index), index});
   OnGone(index);
-  // One that has outlived its forecast is likely to go on for a while yet.
   done = std::clamp<Duration>(done, 0s, kLongest);
-  left_[index] = std::max(forecast_.children[index].time - done, done / 2);
+  left_[index] = LeftOf(LengthOf(index), done);
+  if (Knob("KEEP", 0)) left_[index] = std::chrono::duration_cast<Duration>(std::max(LengthOf(index) - done * (1 - Knob("KEEP", 0)), done * Knob("OLD", 0.5)));
   if (is_pending) OnPending(index);
 }
 
 void LongestFirst::OnFinished(std::uint32_t index, Duration took) {
-  if (!forecast_.is_guess || took <= 0s) return;
+  if (took <= 0s) return;
+  kinds_.OnFinished(index, took);
+  if (!forecast_.is_guess) return;
   guessed_ns_ += Nanoseconds(forecast_.children[index].time);
   taken_ns_ += Nanoseconds(took);
   while (!pending_.empty() && !IsLentAlone(pending_.rbegin()->second)) OnGone(pending_.rbegin()->second);
@@ -76,7 +96,8 @@ void LongestFirst::OnFinished(std::uint32_t index, Duration took) {
 
 Duration LongestFirst::Left(std::uint32_t index) const {
   const auto left = left_.find(index);
-  return left != left_.end() ? left->second : forecast_.children[index].time;
+  if (left != left_.end()) return left->second;
+  return kinds_.Has(index) ? kinds_.LengthOf(index) : forecast_.children[index].time;
 }
 
 Duration LongestFirst::Scaled(double nanoseconds) const {

@@ -110,8 +110,10 @@ struct Assignment {
   bool again = false;                 // An earlier attempt may have left children's results about.
   std::vector<NodeId> checkpoint_on;  // Where an earlier attempt's checkpoint may be, the best first.
   std::uint64_t memory_bytes = 0;     // That it is expected to need.
+  Duration length{};                  // From its start to its end. Zero if unknown.
   TINE_FIELDS(index, grants, again)
-  TINE_ADDED_FIELDS(checkpoint_on, memory_bytes)
+  TINE_ADDED_FIELDS(checkpoint_on, memory_bytes, length)
+  bool Valid() const { return length >= Duration() && length <= std::chrono::years(100); }
 };
 
 struct Lease {
@@ -371,8 +373,9 @@ struct Load {
   std::uint32_t slots = 0;
   std::uint64_t most_bytes = 0;  // The largest Room.
   Remainder remainder;
+  std::uint32_t speed_percent = 0;  // Of a processor, for each task: see Speed and UsualSpeed. Zero if unknown.
   TINE_FIELDS(work, slots, most_bytes)
-  TINE_ADDED_FIELDS(remainder)
+  TINE_ADDED_FIELDS(remainder, speed_percent)
   bool operator==(const Load&) const = default;
 
   // For how long the work will keep the slots busy.

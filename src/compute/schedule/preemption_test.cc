@@ -196,16 +196,12 @@ TEST(Draining, AFullClusterLosesNoWorkThoughTheNodeIsThenDestroyed) {
   EXPECT_LT(job.computed, (8 * 100s) + 1s);
 }
 
-// It has a third of the speed, and says so after 24 s of each task, as a real one does.
+// It has a third of the speed.
 Time EndBesideSlowNode(NodeId slow, const ModelProgram& program, const Forecast& forecast) {
   Farm cluster(4, 1);
   cluster.SetCheckpointInterval(10s);
   cluster.Slow(slow, 3);
   const Job& job = Submit(cluster, program, {}, forecast);
-  while (!job.ending && cluster.now() < 1h) {
-    cluster.RunFor(1s);
-    if (cluster.now() > 24s) cluster.node(slow).SayThatItIsSlow();
-  }
   ExpectRightAnswer(cluster, job);
   return job.ended_at;
 }

@@ -15,6 +15,11 @@ constexpr Duration kTimeToNoticeCrawling = std::chrono::seconds(8);
 constexpr Duration kLongestGapInCrawling = std::chrono::seconds(1);
 // Every host may be overloaded, and then moving only wastes the root's work.
 constexpr Epoch kLastEpochToMoveRoot{3};
+constexpr double kTooSlowToLead = 0.6;
+constexpr Duration kYoungestToMove = std::chrono::seconds(1);
+constexpr Duration kOldestToMove = std::chrono::seconds(10);
+constexpr Duration kLeastWorkToMove = std::chrono::seconds(1);  // Left, for each slot of the cluster.
+constexpr int kLeastBusyRoot = 20;                              // It has run for such a part of the time.
 
 }  // namespace
 
@@ -43,7 +48,7 @@ void Run::Adopt(const RunTicket& ticket) {
 
 void Run::Lead() {
   leading_ = true;
-  root_saved_ = root_seen_crawling_ = link_.now();
+  leading_since_ = root_saved_ = root_seen_crawling_ = link_.now();
   root_crawled_ = {};
 }
 
@@ -87,6 +92,7 @@ void Run::Tick() {
     link_.Emit(RootEnded{link_.run(), ticket().epoch, *link_.abort()});
     tasks_.StopRoot();
   }
+  if (IsLeadTooSlow()) GiveUpRoot("its lead gets far less processor time than other nodes", ErrorCode::kRootCrawls);
   TellReplacedLeads();
   WatchForStall();
   tasks_.Tick();
@@ -126,6 +132,18 @@ bool Run::IsRootWorthMoving() const {
   return root_crawled_ > kTimeToNoticeCrawling + kLongestGapInCrawling &&
          2 * (root_crawled_ + kTimeToNoticeCrawling) > link_.now() - root_saved_ &&
          ticket().epoch <= kLastEpochToMoveRoot && !link_.Keepers().empty();
+}
+
+// All of a large job's joins and forks wait for its lead, and a young one loses little by having another. A list's root
+// has next to nothing to do.
+bool Run::IsLeadTooSlow() const {
+  const Duration age = link_.now() - leading_since_;
+  if (!leading_ || age < kYoungestToMove || age > kOldestToMove || ticket().epoch > kLastEpochToMoveRoot) return false;
+  const Claim* root = tasks_.FindClaim(TaskId::Root());
+  if (root == nullptr || root->remake || root->forked == 0 || ticket().job.tests) return false;
+  const Duration ran = root->worked + (root->is_running() ? link_.now() : Time());
+  return link_.node().relative_speed() < kTooSlowToLead && ran > age / kLeastBusyRoot &&
+         tasks_.forks().BacklogTime() > kLeastWorkToMove * link_.node().cluster.slots && !link_.Keepers().empty();
 }
 
 // The first telling may have been lost.

@@ -53,6 +53,7 @@ class Run {
   void WatchForStall();
   void StartAgain();
   bool IsRootWorthMoving() const;
+  bool IsLeadTooSlow() const;
   // The lead will hand the run over.
   void GiveUpRoot(std::string why, ErrorCode code);
 
@@ -69,6 +70,7 @@ class Run {
   Tasks tasks_{link_, crew_, fetches_};
   Directory directory_{link_, tasks_, fetches_};
   bool leading_ = false;
+  Time leading_since_{};
   Time root_saved_{};        // When it began, or took its last checkpoint.
   Duration root_crawled_{};  // In this epoch, not counting the time that it took to notice.
   Time root_seen_crawling_{};

@@ -23,6 +23,7 @@ Scheduler::~Scheduler() = default;
 void Scheduler::Advance(Time now) {
   const Duration step = std::max(now - last_advance_.value_or(now), Duration(0));
   node_.now += runs_.empty() ? step : std::min(step, kLongestStep);
+  slot_time_ += std::min(step, kLongestStep) * node_.busy_slots;
   last_advance_ = now;
 }
 
@@ -319,8 +320,16 @@ void Scheduler::OnCrawling(const AttemptId& id) {
   if (IsUnderWay(id)) Find(id.run)->OnCrawling(id.task);
 }
 
-void Scheduler::OnSlow(const AttemptId& id) {
-  if (IsUnderWay(id)) Find(id.run)->tasks().OnSlow(id.task);
+void Scheduler::OnTurns(const AttemptId& id, Duration offered, Duration used) {
+  sandbox_cpu_ += used;
+  if (IsUnderWay(id)) Find(id.run)->tasks().OnTurns(id.task, offered, used);
+}
+
+// They count too, since a node whose cores are busy serving others is not slow.
+void Scheduler::OnOwnThreads(Duration total) {
+  const Duration used = total - std::exchange(own_threads_cpu_, total);
+  const Duration offered = std::exchange(slot_time_, {});
+  node_.speed.Observe(offered, std::min(used, offered) + std::exchange(sandbox_cpu_, {}));
 }
 
 void Scheduler::FailAttempt(const AttemptId& id, Error error) {
@@ -332,6 +341,9 @@ void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   task_cpu_ += cost.cpu;
   Run* run = Find(id.run);
   if (run == nullptr) return;
+  if (const Claim* claim = run->tasks().FindClaim(id.task); claim != nullptr && claim->serial == id.serial) {
+    sandbox_cpu_ += std::max(cost.sandbox_cpu - claim->cpu_seen, Duration());
+  }
   run->link().progress().task_cpu += cost.cpu;
   run->link().progress().usage.Count(id.task, cost.phases, node_.options.slots);
   Counts& counts = run->link().progress().counts;

@@ -99,8 +99,11 @@ class Scheduler {
   void BeginAwaitingClient(const AttemptId& id);
   // Its sandbox gets only a small share of a processor. To be repeated every second while that lasts.
   void OnCrawling(const AttemptId& id);
-  // The same for one that has long had no more than half. That is worth a backup only if it need not start over.
-  void OnSlow(const AttemptId& id);
+  // A few times a second: for how long its sandbox has had the turn since the last call, and how much processor time it
+  // got. And after those of all attempts, all the processor time that the node's own threads have had.
+  void OnTurns(const AttemptId& id, Duration offered, Duration used);
+  void OnOwnThreads(Duration total);
+  double relative_speed() const { return node_.relative_speed(); }
   // Stops it, as if it had ended with that error.
   void FailAttempt(const AttemptId& id, Error error);
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);
@@ -170,6 +173,10 @@ class Scheduler {
   std::deque<RunId> ended_order_;
   std::uint64_t attempts_ = 0;
   Duration task_cpu_{};
+  Duration own_threads_cpu_{};
+  // Since OnOwnThreads.
+  Duration slot_time_{};
+  Duration sandbox_cpu_{};
 };
 
 }  // namespace tine::schedule

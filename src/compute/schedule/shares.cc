@@ -107,6 +107,7 @@ void Shares::On(NodeId from, const Spent& spent) {
   Fade();
   Add(totals_, spent.times);
   loads_[author] = {node_.now, spent.load, spent.held};
+  speeds_[author] = spent.load.speed_percent;
   unanswered_.erase(author);
   std::optional<QueueReply> queue;
   if (spent.queue) queue = queue_.Serve(author, *spent.queue, spent.held);
@@ -136,6 +137,20 @@ void Shares::On(NodeId from, const Totals& totals) {
   held_ = totals.held;
   if (totals.grant) grant_ = totals.grant;
   if (totals.queue) queue_client_.OnReply(*totals.queue);
+}
+
+Load Shares::OwnLoad() const {
+  return {work_, node_.options.slots, node_.draining ? 0 : node_.options.task_bytes, remainder_,
+          static_cast<std::uint32_t>(std::lround(100 * node_.speed.share().value_or(0)))};
+}
+
+std::uint32_t Shares::FindUsualSpeed() {
+  const std::vector<NodeId>& live = node_.peers.live();
+  std::erase_if(speeds_, [&](const auto& entry) { return !std::ranges::binary_search(live, entry.first); });
+  std::vector<std::uint32_t> percents = {OwnLoad().speed_percent};
+  for (const auto& [node, percent] : speeds_) percents.push_back(percent);
+  percents.resize(1 + live.size());
+  return UsualSpeed(std::move(percents));
 }
 
 Duration Shares::TellingPeriod() const {
@@ -186,6 +201,7 @@ void Shares::AddUpLoads() {
            std::max(sum.most_bytes, load.most_bytes), sum.remainder};
     sum.remainder.Add(load.remainder);
   }
+  sum.speed_percent = FindUsualSpeed();
   queue_.Rank(totals_);
   for (const NodeId idle : queue_.ChooseIdleNodes(TellingPeriod() + node_.peers.Scaled(1s))) {
     if (idle == node_.options.self) {

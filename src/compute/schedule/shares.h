@@ -56,9 +56,8 @@ class Shares {
 
   bool IsFavoured(const std::string& user) const { return node_.now < favoured_until_ && user == favoured_; }
   void Fade();
-  Load OwnLoad() const {
-    return {work_, node_.options.slots, node_.draining ? 0 : node_.options.task_bytes, remainder_};
-  }
+  Load OwnLoad() const;
+  std::uint32_t FindUsualSpeed();
   Duration TellingPeriod() const;
   bool AwaitsAnswers() const;
   void AddUpLoads();
@@ -77,6 +76,7 @@ class Shares {
   std::optional<Transfer> grant_;
   std::map<NodeId, Told> loads_;  // On the accountant.
   JobQueue queue_{node_};         // Likewise.
+  std::map<NodeId, std::uint32_t> speeds_;  // Likewise. They are kept while a node is idle.
   QueueClient queue_client_{node_};
   bool has_relays_ = false;
   RelayChoice relay_;

@@ -597,7 +597,7 @@ bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, No
     return false;
   }
   claims_.Add(task, {&family, child, owner, remake}).expected =
-      owner == link_.self() ? forks_.Expected(task).time : pulled_for_;
+      owner == link_.self() ? forks_.Expected(task).time : Knob("LEN", 1) ? child.length : pulled_for_;
   return true;
 }
 

@@ -50,8 +50,9 @@ class Tasks {
   void PutBack(const AttemptId& id);
   bool MayCheckpoint(const AttemptId& id);
   void OnCheckpointTaken(const AttemptId& id, Duration work);
-  // It takes a checkpoint, and the node then asks for backups as one that crawls does.
-  void OnSlow(const TaskId& task);
+  // See Scheduler::OnTurns. One that would end sooner elsewhere takes a checkpoint, and the node then asks for backups
+  // as one that crawls does.
+  void OnTurns(const TaskId& task, Duration offered, Duration used);
 
   void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches) {
     forks_.OnScouted(order, touches);
@@ -207,6 +208,7 @@ class Tasks {
   // Has each attempt take a checkpoint, and returns its task to another node's fork once that has been copied.
   void MoveTasksAway();
   bool CanLeave(const TaskId& task, const Claim& claim) const;
+  bool IsStraggling(const TaskId& task, const Claim& claim) const;
   void ReturnLongParked();
 
   Link& link_;

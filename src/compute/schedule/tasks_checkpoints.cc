@@ -12,6 +12,7 @@ using State = CheckpointCopies::State;
 
 constexpr Duration kYoungestMoved = 1s;  // A younger task is likely to end sooner than it could be moved.
 constexpr Duration kPatienceWithWaiting = 1s;
+constexpr Duration kPatienceWithBackup = 24s;  // Its task may be one that leaves the processor idle on any node.
 
 }  // namespace
 
@@ -24,8 +25,11 @@ void Tasks::OnCheckpointTaken(const AttemptId& id, Duration work) {
     if (lineage_.FindDone(id.task)) copies_.OnDrop({id.task, work});
     return;
   }
-  claims_.SetWork(*claims_.Find(id), work);
-  copies_.OnTaken(id.task, work);
+  Claim& claim = *claims_.Find(id);
+  claims_.SetWork(claim, work);
+  const bool has_just_resumed = !claim.assignment.checkpoint_on.empty() && copies_.StateOf(id.task) == State::kNotTaken;
+  const bool is_for_preemption = (claim.parked || (has_just_resumed && !claim.assignment.again)) && !link_.draining();
+  copies_.OnTaken(id.task, work, !is_for_preemption || work >= CheckpointCopies::kLeastWorkInsured * Knob("INS", 1));
   TellOwner({id.task, link_.self(), work});
 }
 
@@ -40,14 +44,26 @@ void Tasks::On(NodeId from, const CheckpointKept& kept) {
     checkpoints_.Note({kept.task, from, *kept.work}, /*is_running_there=*/false);
 }
 
-void Tasks::OnSlow(const TaskId& task) {
+void Tasks::OnTurns(const TaskId& task, Duration offered, Duration used) {
   Claim& claim = *claims_.Find(task);
-  if (!claim.is_running() || !CanLeave(task, claim) || link_.peers().live().empty()) return;
+  claim.speed.Observe(offered, used);
+  claim.cpu_seen += used;
+  claim.worked -= offered - used;
+  if (!IsStraggling(task, claim)) return;
   if (claim.checkpoint_asked == Time::min()) {
     claim.checkpoint_asked = link_.now();
     link_.Emit(TakeCheckpoint{claim.serial});
   }
   if (copies_.StateOf(task, claim.checkpoint_asked) != State::kNotTaken) link_.NoteCrawling();
+}
+
+bool Tasks::IsStraggling(const TaskId& task, const Claim& claim) const {
+  if (!Knob("MOVE", 1)) return false;
+  if (!claim.is_running() || !CanLeave(task, claim) || link_.peers().live().empty()) return false;
+  if (claim.assignment.again && claim.speed.seen() < kPatienceWithBackup) return false;
+  const Load& cluster = link_.node().cluster;
+  const Duration left = LeftOf(claim.assignment.length, claims_.WorkOf(claim).value_or(0s));
+  return IsWorthMoving(left, RelativeSpeed(claim.speed.share(), cluster), cluster);
 }
 
 void Tasks::TellOwner(const Checkpointed& place) {

@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 constexpr TurnWatch::Duration kLongestGap = 1s;
 constexpr TurnWatch::Duration kStretch = 8s;
 constexpr double kCrawlingShare = 1.0 / 8;
-constexpr double kSlowShare = 0.55;  // One that shares its core with another process has just half.
-constexpr int kFewestSlowStretches = 3;
 
 thread_local TurnWatch* current = nullptr;
 
@@ -36,30 +34,27 @@ void TurnWatch::SetProcess(const MonitorProcess* process) {
   process_ = process;
 }
 
-TurnWatch::Verdict TurnWatch::Look(Duration since_last_look) {
+TurnWatch::Sight TurnWatch::Look(Duration since_last_look) {
   const std::lock_guard lock(mutex_);
-  if (process_ == nullptr) return verdict_;
+  if (process_ == nullptr) return {.verdict = verdict_};
   const Duration gap = std::min(since_last_look, kLongestGap);
   const Duration cpu = process_->cpu_time();
   const Duration before = std::exchange(cpu_seen_, cpu);
   stopped_for_ = cpu == before ? stopped_for_ + gap : 0s;
   if (stopped_for_ >= kLongestStop) {
     process_->Kill();
-    return Verdict::kStopped;
+    return {.verdict = Verdict::kStopped};
   }
-  if (before > 0s) {
-    offered_ += gap;
-    used_ += cpu - before;
-  }
+  if (before == 0s || cpu < before) return {.verdict = verdict_};
+  offered_ += gap;
+  used_ += cpu - before;
   if (offered_ >= kStretch) EndStretch();
-  return verdict_;
+  return {.verdict = verdict_, .offered = gap, .used = std::min(cpu - before, kLongestGap)};
 }
 
 void TurnWatch::EndStretch() {
   const double share = std::chrono::duration<double>(std::exchange(used_, 0s)) / std::exchange(offered_, 0s);
-  slow_stretches_ = share < kSlowShare ? slow_stretches_ + 1 : 0;
-  verdict_ = slow_stretches_ >= kFewestSlowStretches ? Verdict::kSlow : Verdict::kMoving;
-  if (share < kCrawlingShare) verdict_ = Verdict::kCrawling;
+  verdict_ = share < kCrawlingShare ? Verdict::kCrawling : Verdict::kMoving;
 }
 
 }  // namespace tine

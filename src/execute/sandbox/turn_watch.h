@@ -14,9 +14,14 @@ class TurnWatch {
   using Duration = std::chrono::nanoseconds;
   enum class Verdict : std::uint8_t {
     kMoving,
-    kSlow,      // It has had about half of a processor, or less, in several stretches in a row.
-    kCrawling,  // Under an eighth, in the last one.
+    kCrawling,  // It has had under an eighth of a processor, in the last stretch.
     kStopped,
+  };
+  struct Sight {
+    Verdict verdict = Verdict::kMoving;
+    // Since the last look. Both are zero unless a process has the turn, and one had it at an earlier look.
+    Duration offered{};
+    Duration used{};
   };
 
   static constexpr Duration kLongestStop = std::chrono::seconds(10);
@@ -41,7 +46,7 @@ class TurnWatch {
   };
 
   // From any thread, a few times a second. A process that it finds stopped is killed.
-  Verdict Look(Duration since_last_look);
+  Sight Look(Duration since_last_look);
 
  private:
   void SetProcess(const MonitorProcess* process);
@@ -53,7 +58,6 @@ class TurnWatch {
   Duration stopped_for_{};
   Duration offered_{};  // In this stretch, and how much of that it used.
   Duration used_{};
-  int slow_stretches_ = 0;
   Verdict verdict_ = Verdict::kMoving;
 };
 

@@ -11,6 +11,7 @@ struct ChildHint {
   std::string name;
   std::optional<double> cost;  // In the same unit as its siblings'.
   std::optional<std::uint64_t> memory_bytes;
+  std::optional<std::uint32_t> kind;  // Siblings of one kind, as are the seeds of a test, take about as long.
 };
 
 }  // namespace tine

@@ -20,6 +20,7 @@ struct Job {
   Duration computed{};  // By all attempts, lost ones too, if the job has checkpoints.
   int resumed = 0;      // Attempts that went on from a checkpoint.
   int parkings = 0;
+  int checkpoints_sent = 0;
   std::uint64_t scouts = 0;
   // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.
   std::map<TaskId, std::pair<NodeId, std::uint32_t>> made_on;
@@ -50,7 +51,8 @@ class ComputeWorld : public simulation::World {
   void SetTimePerBlobSent(NodeId node, Duration time) { machine(node).time_per_blob = time; }
   // Tasks that take checkpoints then slow each other down, when more of them compute on a node than it has slots.
   void ShareCores() { shares_cores_ = true; }
-  void Slow(NodeId node, int factor) { machine(node).slowness = factor; }
+  // Its tasks get so many times less processor time.
+  void Slow(NodeId node, double factor) { machine(node).slowness = factor; }
 
   void SetCheckpointInterval(Duration interval) { checkpoint_interval_ = interval; }
   // They outlast a crash.
@@ -86,7 +88,7 @@ class ComputeWorld : public simulation::World {
     std::unique_ptr<SimulatedNode> node;  // Null while down.
     std::uint64_t task_bytes = UINT64_MAX;
     std::optional<ErrorCode> unfit;
-    int slowness = 1;
+    double slowness = 1;
     Duration time_per_blob{};
     Time link_busy_until{};
     Time bulk_busy_until{};
@@ -113,7 +115,9 @@ class ComputeWorld : public simulation::World {
   // How long until that much bulk data has come.
   Duration MoveBulk(NodeId from, NodeId to, std::uint64_t size_bytes);
   bool SandboxFails() { return dice().Chance(weather().sandbox_failure); }
-  int slowness(NodeId node) { return machine(node).slowness; }
+  Duration Slowed(NodeId node, Duration time) {
+    return std::chrono::duration_cast<Duration>(time * machine(node).slowness);
+  }
   Job& job(RunId run) { return jobs_.at(run); }
   Machine& machine(NodeId node) {
     return IsTransient(node) ? transient_machines_[node] : machines_[std::to_underlying(node)];

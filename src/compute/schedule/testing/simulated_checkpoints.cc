@@ -42,7 +42,8 @@ void SimulatedNode::ComputeSlice(Attempt& attempt) {
   const std::int64_t slots = world_.slots();
   const std::int64_t sharing =
       world_.shares_cores_ ? std::max(static_cast<std::int64_t>(CountComputing()), slots) : slots;
-  Later(slice * world_.slowness(id_) * sharing / slots + 10us, [this, slice, id = attempt.id] {
+  const Duration took = world_.Slowed(id_, slice) * sharing / slots;
+  Later(took + 10us, [this, slice, took, id = attempt.id] {
     const auto found = attempts_.find(id.serial);
     if (found == attempts_.end()) return;
     Attempt& running = found->second;
@@ -50,6 +51,9 @@ void SimulatedNode::ComputeSlice(Attempt& attempt) {
     running.progress.computed += slice;
     running.progress.left_to_compute -= slice;
     running.unsaved += slice;
+    running.cpu += slice;
+    running.offered += took;
+    running.used += slice;
     const bool is_due = running.unsaved >= world_.checkpoint_interval_ && scheduler_.MayCheckpoint(id);
     if (std::exchange(running.is_checkpoint_wanted, false) || is_due) Checkpoint(running);
     Continue(id.serial);
@@ -110,6 +114,7 @@ void SimulatedNode::Copy(const CopyCheckpoint& copy, std::function<void(std::opt
     return disk.contains(name) ? std::optional(disk.at(name)) : std::nullopt;
   };
   if (copy.from == id_) return Later(1ms, [=] { end(read()); });
+  ++world_.job(copy.run).checkpoints_sent;
   const std::uint64_t request = world_.Below(UINT64_MAX);
   copying_[request] = end;
   Later(kPatienceWithCopy, [=, this] { copying_.extract(request).mapped()(std::nullopt); });

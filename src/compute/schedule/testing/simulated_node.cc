@@ -53,10 +53,14 @@ void SimulatedNode::SayThatItCrawls() {
   });
 }
 
-void SimulatedNode::SayThatItIsSlow() {
-  Tell([&](Scheduler& scheduler) {
-    for (const auto& [serial, attempt] : attempts_) scheduler.OnSlow(attempt.id);
-  });
+void SimulatedNode::LookAtAttempts(Scheduler& scheduler) {
+  if (world_.now() - looked_ < 250ms) return;
+  looked_ = world_.now();
+  for (auto& [serial, attempt] : attempts_) {
+    if (attempt.offered == 0s) continue;
+    scheduler.OnTurns(attempt.id, std::exchange(attempt.offered, {}), std::exchange(attempt.used, {}));
+  }
+  scheduler.OnOwnThreads({});
 }
 
 void SimulatedNode::MakeAttemptsWait(Duration time) {
@@ -80,7 +84,10 @@ void SimulatedNode::ScheduleTick() {
   Later(*period, [this, due = next_tick_] {
     if (next_tick_ != due) return;
     next_tick_.reset();
-    Tell([](Scheduler& scheduler) { scheduler.Tick(); });
+    Tell([this](Scheduler& scheduler) {
+      LookAtAttempts(scheduler);
+      scheduler.Tick();
+    });
   });
 }
 
@@ -205,7 +212,9 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Compute& compute) {
     attempt.progress.left_to_compute = *compute.time;
     return ComputeSlice(attempt);
   }
-  if (compute.time) ContinueAfter(*compute.time * world_.slowness(id_), attempt.id.serial);
+  if (!compute.time) return;
+  attempt.cpu += *compute.time;
+  ContinueAfter(world_.Slowed(id_, *compute.time), attempt.id.serial);
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Scan& scan) {
@@ -307,7 +316,8 @@ void SimulatedNode::Serve(Attempt& attempt, const Ending& ending) {
                   .cpu = took,
                   .faulted_bytes = attempt.scanned_bytes,
                   .made = attempt.task.made(),
-                  .data = attempt.data};
+                  .data = attempt.data,
+                  .sandbox_cpu = attempt.cpu};
   if (const auto* answer = std::get_if<Answer>(&ending);
       answer != nullptr && !answer->needs_heap && !id.task.is_root()) {
     world_.OnTaskEnded(id_, id.run, FinishedOf(attempt.task.spec(), *answer, took));

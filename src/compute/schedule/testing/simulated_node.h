@@ -40,7 +40,6 @@ class SimulatedNode {
 
   // For each of its attempts, once.
   void SayThatItCrawls();
-  void SayThatItIsSlow();
   // Those that compute give up their slots for so long, as in a slow fetch.
   void MakeAttemptsWait(Duration time);
 
@@ -64,10 +63,14 @@ class SimulatedNode {
     Duration unsaved{};
     bool is_checkpoint_wanted = false;
     std::optional<Time> parked_since;
+    Duration cpu{};
+    Duration offered{};  // Since the last look, and how much of that it computed.
+    Duration used{};
   };
 
   void Later(Duration delay, std::function<void()> action);
   void ScheduleTick();
+  void LookAtAttempts(Scheduler& scheduler);
   void Continue(std::uint64_t serial);
   void ContinueAfter(Duration delay, std::uint64_t serial);
 
@@ -124,6 +127,7 @@ class SimulatedNode {
   std::map<std::tuple<RunId, TaskId, std::uint32_t, std::uint32_t>, Time> bulk_from_;  // By origin, version and piece.
   std::map<std::uint64_t, std::function<void(const std::optional<ModelCheckpoint>&)>> copying_;
   std::optional<Time> next_tick_;
+  Time looked_{};
 };
 
 }  // namespace tine::schedule::testing
