@@ -34,8 +34,9 @@ Effort MedianOf(const schedule::Efforts& run) {
 std::vector<std::uint32_t> NumberKinds(std::span<const ChildHint> hints, const std::vector<std::uint32_t>& unknown) {
   std::map<std::uint32_t, std::vector<std::uint32_t>> by_kind;
   for (const std::uint32_t index : unknown) by_kind[hints[index].kind.value_or(0)].push_back(index);
-  auto groups = std::ranges::to<std::vector>(std::views::values(by_kind) | std::views::as_rvalue);
-  std::ranges::stable_sort(groups, std::greater(), [](const auto& group) { return group.size(); });
+  std::vector<std::vector<std::uint32_t>> groups;
+  std::ranges::move(std::views::values(by_kind), std::back_inserter(groups));
+  std::ranges::sort(groups, {}, [](const auto& group) { return std::pair(-std::ssize(group), group.front()); });
   std::vector<std::uint32_t> kinds(unknown.empty() ? 0 : hints.size(), schedule::Kinds::kNone);
   for (std::uint32_t number = 0; const std::vector<std::uint32_t>& group : groups) {
     for (const std::uint32_t index : group) kinds[index] = number;

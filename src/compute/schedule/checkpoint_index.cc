@@ -93,7 +93,7 @@ void CheckpointIndex::CopyIfOnOneNode(const TaskId& task, Known& known) {
   });
   if (nodes.empty()) return;
   const Duration work = known.places.at(nodes.front());
-  if (work < CheckpointCopies::kLeastWorkInsured * Knob("INS", 1)) return;
+  if (work < CheckpointCopies::kLeastWorkInsured) return;
   if (nodes.size() > 1 && known.places.at(nodes[1]) == work) return;
   if (nodes.front() != link_.self()) return link_.Emit(CopyCheckpoint{link_.run(), task, nodes.front(), work});
   // Another each minute, since one may refuse.

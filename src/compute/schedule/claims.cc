@@ -216,6 +216,7 @@ void Claims::Count(Claim& claim, int change) {
   link_.NoteMovement();
   claim.worked -= change * link_.now();
   link_.progress().running += change;
+  link_.node().running += change;
   (claim.extra ? extra_running_ : link_.node().busy_slots) += change;
 }
 

@@ -17,7 +17,7 @@ constexpr std::size_t kMostPreviewed = 512;  // The parent is busy with these if
 constexpr std::uint32_t kLongestGap = 1024;  // Its children are joined one by one.
 constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kSlownessRemembered = 10s;
-constexpr Duration kShortestMovedEarly = 30s;
+constexpr Duration kShortestMovedEarly = 5s;
 constexpr Duration kSilenceRemembered = 60s;
 constexpr Duration kFullDiskRemembered = 60s;
 constexpr Duration kForGood = std::chrono::years(1);
@@ -526,14 +526,17 @@ bool Forks::IsLate(const TaskId& task, const Loan& loan) {
   if (overdue || peers.IsSuspect(loan.node)) return true;
   const Fork* fork = Find(task);
   if (fork == nullptr || loan.remake) return false;
-  if (!fork->pending.empty()) {
-    // A slow slot is better than none, except for a task that would end there after all other work.
-    const Load& load = link_.node().cluster;
-    return load.work > 0s && IsKnownSlow(loan.node) && link_.ticket()->has_checkpoints() &&
-           Expected(task).time > std::max(load.work / std::max(load.slots, 1U) / 3, kShortestMovedEarly);
-  }
-  if (fork->pace.IsSlow(loan.node)) slow_until_[loan.node] = link_.now() + kSlownessRemembered;
-  return IsKnownSlow(loan.node);
+  if (fork->pending.empty() && fork->pace.IsSlow(loan.node)) slow_until_[loan.node] = link_.now() + kSlownessRemembered;
+  return IsKnownSlow(loan.node) && DeservesBackup(*fork, task);
+}
+
+// A slow slot is better than none, except for a task that would end there after all other work.
+bool Forks::DeservesBackup(const Fork& fork, const TaskId& task) const {
+  if (fork.pending.empty()) return true;
+  const Load& load = link_.node().cluster;
+  const Effort expected = Expected(task);
+  return load.work > 0s && link_.ticket()->has_checkpoints() && expected.time > kShortestMovedEarly &&
+         load.IsPressing(expected);
 }
 
 bool Forks::IsQuickerHere(const TaskId& task, const Loan& loan) const {

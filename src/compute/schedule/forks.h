@@ -136,7 +136,7 @@ class Forks {
   // To another, which gets big subtrees, and enough to outlast a round trip. `rivals` others want some too.
   // A slow node gets none of a fork's last children. It has no children if the node must first free some memory.
   std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals, const Room& room);
-  // Whether this node has had the child for long, and its fork has nothing else to lend.
+  // Whether this node has had the child for long, and it DeservesBackup.
   bool IsKeptTooLong(const TaskId& task) const;
   // Moves such a child's loan to another node, unless that is slow too. The attempt here goes on.
   std::optional<Lent> LendBackup(const TaskId& task, NodeId to);
@@ -234,6 +234,7 @@ class Forks {
   void UpdateEstimates();
   void NoteCrowding(Time since);
   bool IsLate(const TaskId& task, const Loan& loan);
+  bool DeservesBackup(const Fork& fork, const TaskId& task) const;
   bool IsQuickerHere(const TaskId& task, const Loan& loan) const;
   void UpdateBacklog(const Fork& fork);
   void Unpend(Fork& fork, std::uint32_t index);

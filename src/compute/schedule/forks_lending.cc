@@ -216,8 +216,8 @@ std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots,
 bool Forks::IsKeptTooLong(const TaskId& task) const {
   const Fork* fork = Find(task);
   const Loan* loan = FindLoan(task);
-  return !task.is_root() && fork != nullptr && fork->pending.empty() && loan != nullptr && !loan->remake &&
-         loan->node == link_.self() && link_.now() - loan->lent > Pace::kLong;
+  return !task.is_root() && fork != nullptr && loan != nullptr && !loan->remake && loan->node == link_.self() &&
+         link_.now() - loan->lent > Pace::kLong && DeservesBackup(*fork, task);
 }
 
 std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
@@ -226,9 +226,8 @@ std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
   ++link_.progress().retried;
   MarkAgain(task);
   Fork& fork = *Find(task);
-  loans_[task] = {to, link_.now()};
   racing_until_[task] = Time::max();
-  return Lent{fork.family, {{fork.IndexOf(task), fork.GrantsOf(fork.IndexOf(task)), /*again=*/true}}};
+  return Lent{fork.family, {Lend(fork, fork.IndexOf(task), to)}};
 }
 
 std::optional<Forks::Lent> Forks::LendOutOfTurn(const TaskId& task, NodeId to) {

@@ -1,7 +1,6 @@
 #include "compute/schedule/kinds.h"
 
 #include "compute/schedule/pace.h"
-#include "compute/schedule/speed.h"
 
 namespace tine::schedule {
 namespace {
@@ -31,7 +30,7 @@ void Kinds::Update(std::uint32_t index, Change change) {
   Count(kind_of_[index], -1);
   change(kind);
   // Those that are still running have added their time, but no end.
-  kind.length = std::min(kind.ended > 0 ? kind.worked / kind.ended : kind.worked * int(Knob("CENS", 1)), kLongest);
+  kind.length = std::min(kind.worked / std::max(kind.ended, 1U), kLongest);
   Count(kind_of_[index], 1);
 }
 

@@ -61,6 +61,7 @@ struct Node {
   Speed speed{std::chrono::seconds(12)};  // That window evens out the luck of single tasks.
   std::uint64_t reserved_bytes = 0;
   std::uint32_t busy_slots = 0;
+  std::uint32_t running = 0;   // Attempts, in those or beside them.
   std::uint32_t fetching = 0;  // Attempts, of all runs.
   bool draining = false;       // It takes no tasks from other nodes, and gives back those that it has.
   Time draining_since{};

@@ -22,7 +22,7 @@ LongestFirst::LongestFirst(Forecast forecast, const Indexes& pending, std::uint6
   for (std::uint32_t index = 0; index < kinds.size(); ++index) {
     if (forecast_.children[index].memory_bytes > slot_bytes_) kinds[index] = Kinds::kNone;
   }
-  if (Knob("KINDS", 1)) kinds_ = Kinds(std::move(kinds));
+  kinds_ = Kinds(std::move(kinds));
   double logarithms = 0;
   for (std::uint32_t index = 0; index < forecast_.children.size(); ++index) {
     logarithms += std::log(Nanoseconds(std::max(forecast_.children[index].time, Effort::kLeastTime)));
@@ -48,7 +48,7 @@ Effort LongestFirst::Expected(std::uint32_t index) const {
 
 Effort LongestFirst::Advertised(std::uint32_t index) const {
   Effort effort = Expected(index);
-  if (GoesByKind(index) && kinds_.IsSample(index) && Knob("SAMPLE", 1)) effort.time = kLongest;
+  if (GoesByKind(index) && kinds_.IsSample(index)) effort.time = kLongest;
   return effort;
 }
 
@@ -81,7 +81,6 @@ void LongestFirst::OnCheckpoint(std::uint32_t index, Duration done, bool is_pend
   OnGone(index);
   done = std::clamp<Duration>(done, 0s, kLongest);
   left_[index] = LeftOf(LengthOf(index), done);
-  if (Knob("KEEP", 0)) left_[index] = std::chrono::duration_cast<Duration>(std::max(LengthOf(index) - done * (1 - Knob("KEEP", 0)), done * Knob("OLD", 0.5)));
   if (is_pending) OnPending(index);
 }
 

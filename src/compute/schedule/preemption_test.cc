@@ -215,8 +215,8 @@ TEST(SlowNodes, ALongTaskMovesOnFromItsCheckpointWhetherOrNotShortOnesAreWaiting
     };
     Time end{};
     for (const std::uint32_t slow : {1, 2, 3}) end = std::max(end, EndBesideSlowNode(NodeId{slow}, program, forecast));
-    EXPECT_GT(end, 310s) << "no long task began on the slow node";
-    EXPECT_LT(end, 325s) << short_ones;
+    EXPECT_GT(end, 303s) << "no long task began on the slow node";
+    EXPECT_LT(end, 310s) << short_ones;
   }
 }
 

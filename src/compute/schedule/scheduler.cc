@@ -23,7 +23,7 @@ Scheduler::~Scheduler() = default;
 void Scheduler::Advance(Time now) {
   const Duration step = std::max(now - last_advance_.value_or(now), Duration(0));
   node_.now += runs_.empty() ? step : std::min(step, kLongestStep);
-  slot_time_ += std::min(step, kLongestStep) * node_.busy_slots;
+  slot_time_ += std::min(step, kLongestStep) * std::min(node_.running, node_.options.slots);
   last_advance_ = now;
 }
 

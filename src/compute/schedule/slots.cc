@@ -52,8 +52,8 @@ auto Slots::StandingOf(const Contender& contender) const {
   // Past usage counts too, or a run of endless small rounds would always look small.
   const Outlook outlook = tasks.outlook();
   const Duration size = std::max(tasks.forks().BacklogTime(), outlook.work) + contender.usage / 4;
-  Duration pressing = node_.cluster.IsPressing(outlook.next) ? outlook.next.time : 0s;
-  if (Knob("SHORT", 0) && node_.relative_speed() < 1 && pressing < 1000h) pressing = 0s;
+  // A slow node leaves those to others.
+  Duration pressing = node_.cluster.IsPressing(outlook.next) && node_.relative_speed() == 1 ? outlook.next.time : 0s;
   // Until its root has run, nobody knows how long its children are.
   if (shares_.Horizon() > 0s && tasks.forks().IsPending(TaskId::Root())) pressing = Duration::max();
   return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently() && pressing == 0s,

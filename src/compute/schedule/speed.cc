@@ -41,12 +41,13 @@ double RelativeSpeed(std::optional<double> share, const Load& cluster) {
   return speed < kClearlyLess ? speed : 1;
 }
 
-// One that has outlived its forecast is likely to go on for a while yet.
-Duration LeftOf(Duration length, Duration done) { return std::max(length - done, done / 2); }
+// A test may take twice as long as it did last time, so what it has done counts half. And one that has outlived its
+// forecast is likely to go on for a while yet.
+Duration LeftOf(Duration length, Duration done) { return std::max(length - (done / 2), done / 2); }
 
 bool IsWorthMoving(Duration left, double speed, const Load& cluster) {
   const Seconds here = Seconds(left) / speed;
-  return here - left > kLeastGain && here > cluster.horizon() * Knob("H", 1);
+  return here - left > kLeastGain && here > cluster.horizon();
 }
 
 }  // namespace tine::schedule

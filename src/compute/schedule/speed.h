@@ -25,18 +25,11 @@ class Speed {
   double used_ = 0;
 };
 
-inline double Knob(const char* name, double otherwise) {
-  static std::map<const char*, double> knobs;
-  const auto [it, added] = knobs.try_emplace(name, otherwise);
-  if (added && getenv(name)) it->second = atof(getenv(name));
-  return it->second;
-}
-
 // What the better of the cluster's nodes give. `percents` has one for each node, as in Load.
 std::uint32_t UsualSpeed(std::vector<std::uint32_t> percents);
 // `share` over that; or 1 if it is unknown, or not clearly less.
 double RelativeSpeed(std::optional<double> share, const Load& cluster);
-// What a task has left that was expected to take `length`, which is zero if unknown.
+// What a task may have left that was expected to take `length`, which is zero if unknown.
 Duration LeftOf(Duration length, Duration done);
 // Whether a task that has so much left, at that relative speed, would hold up the end, and end sooner on another node.
 bool IsWorthMoving(Duration left, double speed, const Load& cluster);

@@ -240,14 +240,14 @@ void Tasks::On(NodeId from, const Pull& pull) {
     return link_.Tell(from, NoWork{});
   }
   std::optional<Forks::Lent> lent;
-  if (forks_.MayLendToOthers()) {
+  if (const std::vector<TaskId> kept = InNeedOfBackups(); !kept.empty()) {
+    lent = forks_.LendBackup(kept.front(), from);
+    if (lent) claims_.Find(*backed_up_.insert(kept.front()).first)->backed_up = true;
+  }
+  if (!lent && forks_.MayLendToOthers()) {
     const std::optional<TaskId> lost = checkpoints_.NextLost(from);
     if (lost && forks_.Expected(*lost).memory_bytes <= pull.room.free_bytes) lent = forks_.LendOutOfTurn(*lost, from);
     if (!lent) lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1, pull.room);
-  }
-  if (const std::vector<TaskId> kept = lent ? std::vector<TaskId>() : InNeedOfBackups(); !kept.empty()) {
-    lent = forks_.LendBackup(kept.front(), from);
-    if (lent) claims_.Find(*backed_up_.insert(kept.front()).first)->backed_up = true;
   }
   if (!lent) {
     // A node that is too small is not invited again at once.
@@ -422,9 +422,12 @@ void Tasks::Tick() {
   offers_.Tick();
   if (!crew_.enlisted()) offers_.LapseUnlessRenewed();
   const bool can_lend = forks_.MayLendToOthers();
-  recruiter_.SetOutlook(forks_.OutlookFor());
+  const std::vector<TaskId> kept = InNeedOfBackups();
+  Outlook outlook = forks_.OutlookFor();
+  if (!kept.empty()) outlook.next.RaiseTo(forks_.Expected(kept.front()));
+  recruiter_.SetOutlook(outlook);
   if (can_lend) recruiter_.Summon(forks_.Hosts());
-  recruiter_.Tick((can_lend ? forks_.Backlog() : 0) + InNeedOfBackups().size(), forks_.BacklogTime());
+  recruiter_.Tick((can_lend ? forks_.Backlog() : 0) + kept.size(), forks_.BacklogTime());
 }
 
 std::vector<TaskId> Tasks::InNeedOfBackups() const {
@@ -597,7 +600,7 @@ bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, No
     return false;
   }
   claims_.Add(task, {&family, child, owner, remake}).expected =
-      owner == link_.self() ? forks_.Expected(task).time : Knob("LEN", 1) ? child.length : pulled_for_;
+      owner == link_.self() ? forks_.Expected(task).time : pulled_for_;
   return true;
 }
 

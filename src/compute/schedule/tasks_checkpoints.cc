@@ -29,7 +29,7 @@ void Tasks::OnCheckpointTaken(const AttemptId& id, Duration work) {
   claims_.SetWork(claim, work);
   const bool has_just_resumed = !claim.assignment.checkpoint_on.empty() && copies_.StateOf(id.task) == State::kNotTaken;
   const bool is_for_preemption = (claim.parked || (has_just_resumed && !claim.assignment.again)) && !link_.draining();
-  copies_.OnTaken(id.task, work, !is_for_preemption || work >= CheckpointCopies::kLeastWorkInsured * Knob("INS", 1));
+  copies_.OnTaken(id.task, work, !is_for_preemption || work >= CheckpointCopies::kLeastWorkInsured);
   TellOwner({id.task, link_.self(), work});
 }
 
@@ -46,7 +46,8 @@ void Tasks::On(NodeId from, const CheckpointKept& kept) {
 
 void Tasks::OnTurns(const TaskId& task, Duration offered, Duration used) {
   Claim& claim = *claims_.Find(task);
-  claim.speed.Observe(offered, used);
+  // What it loses to tasks beside the slots does not make its node slow.
+  claim.speed.Observe(offered * link_.options().slots / std::max(link_.node().running, link_.options().slots), used);
   claim.cpu_seen += used;
   claim.worked -= offered - used;
   if (!IsStraggling(task, claim)) return;
@@ -58,7 +59,6 @@ void Tasks::OnTurns(const TaskId& task, Duration offered, Duration used) {
 }
 
 bool Tasks::IsStraggling(const TaskId& task, const Claim& claim) const {
-  if (!Knob("MOVE", 1)) return false;
   if (!claim.is_running() || !CanLeave(task, claim) || link_.peers().live().empty()) return false;
   if (claim.assignment.again && claim.speed.seen() < kPatienceWithBackup) return false;
   const Load& cluster = link_.node().cluster;

@@ -1,5 +1,7 @@
 #include "compute/schedule/testing/simulation.h"
 
+#include "base/error_code.h"
+
 namespace tine::schedule::testing {
 namespace {
 
@@ -67,6 +69,13 @@ void Simulation::ReadClock(NodeId node, const RunTicket& /*ticket*/, const Clock
 }
 
 void Simulation::OnRootEnded(NodeId lead, const RootEnded& ended) {
+  const Error* error = std::get_if<Error>(&ended.ending);
+  if (Job& job = jobs_.at(ended.run); error != nullptr && error->code == ErrorCode::kRootCrawls) {
+    std::vector<NodeId> others = Members();
+    std::erase(others, lead);
+    if (job.ticket.epoch == ended.epoch) HandOver(job, others.empty() ? lead : others[Below(others.size())]);
+    return node(lead).Tell([&](Scheduler& scheduler) { scheduler.Resign(ended.run, ended.epoch); });
+  }
   const Answer* answer = std::get_if<Answer>(&ended.ending);
   ReadOutputs(node(lead), ended, answer ? Decode<ModelState>(*answer->bytes, "result")->blobs : std::vector<Ref>());
 }
@@ -120,12 +129,15 @@ void Simulation::ReplaceLeads(NodeId lost) {
     AtNode(lost, dice().Below(20s), [this, lost, old = job.ticket] {
       node(lost).Tell([&](Scheduler& scheduler) { scheduler.Resign(old.run, old.epoch); });
     });
-    if (job.ending) continue;
-    job.ticket.epoch = Epoch{std::to_underlying(job.ticket.epoch) + 1};
-    job.ticket.lead = members[Below(members.size())];
-    job.ticket.resumed = true;
-    Lead(job);
+    if (!job.ending) HandOver(job, members[Below(members.size())]);
   }
+}
+
+void Simulation::HandOver(Job& job, NodeId next) {
+  job.ticket.epoch = Epoch{std::to_underlying(job.ticket.epoch) + 1};
+  job.ticket.lead = next;
+  job.ticket.resumed = true;
+  Lead(job);
 }
 
 void Simulation::PublishMembers() {

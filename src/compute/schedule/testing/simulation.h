@@ -35,6 +35,7 @@ class Simulation : public ComputeWorld {
 
   void ReadOutputs(SimulatedNode& lead, const RootEnded& ended, std::vector<Ref> unread);
   void Lead(const Job& job);
+  void HandOver(Job& job, NodeId next);
   void ReplaceLeads(NodeId lost);
   void PublishMembers();
   std::vector<NodeId> Members();
