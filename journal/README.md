@@ -103,6 +103,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Keeping checkpoints, and going on from them](resuming.md)
 - [Longest first, and placing by memory](longest-first.md)
 - [Preemption, stopping a node, and slow nodes](preemption.md)
+- [Slow machines, first nights, and the copies of checkpoints](slow-machines.md)
 - [Time left](time-left.md)
 - [One queue of waiting jobs](one-queue.md)
 - [Loading large programs](loading-programs.md)

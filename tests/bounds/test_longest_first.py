@@ -51,3 +51,22 @@ def test_a_lists_hints_change_no_hash(tine, compile_program):
     plain, hinted = run(), run(cost=100, memory="900G")
     assert hinted.result["status"] == "ok"
     assert hinted.answer == plain.answer
+
+
+SPINS = """
+#include <tine/tine.h>
+#include <cstdio>
+#include <cstdlib>
+int main(int, char** argv) {
+  std::printf("%ld\\n", tine::io::now().time_since_epoch().count());
+  volatile unsigned long state = 1;
+  for (long left = std::atol(argv[1]); left > 0; --left) state = state * state + 1;
+}"""
+
+
+def test_a_first_run_tries_a_seed_of_each_test_and_then_the_seeds_of_the_longest(tine, compile_program):
+    folder = tine.new_folder()
+    tests = {"a": {"args": ["0"], "seeds": 3}, "b": {"args": ["2000000000"], "seeds": 3}}
+    tine.check("run", "--slots", "1", "--tests", listed.write_list(folder, tests), "--out", folder / "out", compile_program(SPINS))
+    starts = {log.parent.name: int(log.read_text()) for log in folder.glob("out/*/stdout.log")}
+    assert sorted(starts, key=starts.get) == ["a-1", "b-1", "b-2", "b-3", "a-2", "a-3"]

@@ -29,6 +29,15 @@ TEST(JobHistory, AMeasuredTimeOutranksACostAndGivesCostsTheirUnit) {
   EXPECT_FALSE(forecast.is_guess);
 }
 
+TEST(JobHistory, SeedsThatItDoesNotKnowAreOfOneKindAndSoAreAllLoneTestsOfAFirstRun) {
+  constexpr std::uint32_t kNone = schedule::Kinds::kNone;
+  const std::vector<ChildHint> hints = {{.name = "long", .kind = 4}, {.name = "a-1", .kind = 7},
+                                        {.name = "a-2", .kind = 7},  {.name = "b", .kind = 8},
+                                        {.name = "c", .kind = 9}};
+  EXPECT_EQ(JobHistory().Foresee({.count = 5}, hints).kinds, (std::vector<std::uint32_t>{1, 0, 0, 1, 1}));
+  EXPECT_EQ(TwoTests().Foresee({.count = 5}, hints).kinds, (std::vector<std::uint32_t>{kNone, 0, 0, kNone, kNone}));
+}
+
 TEST(JobHistory, ARunOfSomeTestsKeepsTheOthers) {
   JobHistory history = TwoTests();
   history.Add({.passed = Indexes(Interval(0, 1)), .notable = {{0, {.time = 3s}}}}, {{0, KeyOfChild("short", 0)}});

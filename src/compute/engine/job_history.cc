@@ -30,8 +30,10 @@ Effort MedianOf(const schedule::Efforts& run) {
   return middle < efforts.size() ? efforts[middle] : Effort();
 }
 
-// The `unknown` that are alone of their kind, or of one beyond the largest so many, are taken for one kind together.
-std::vector<std::uint32_t> NumberKinds(std::span<const ChildHint> hints, const std::vector<std::uint32_t>& unknown) {
+// The `unknown` that are alone of their kind, or of one beyond the largest so many, are taken for one kind together;
+// unless there is a usual length for them.
+std::vector<std::uint32_t> NumberKinds(std::span<const ChildHint> hints, const std::vector<std::uint32_t>& unknown,
+                                       bool has_usual) {
   std::map<std::uint32_t, std::vector<std::uint32_t>> by_kind;
   for (const std::uint32_t index : unknown) by_kind[hints[index].kind.value_or(0)].push_back(index);
   std::vector<std::vector<std::uint32_t>> groups;
@@ -39,8 +41,10 @@ std::vector<std::uint32_t> NumberKinds(std::span<const ChildHint> hints, const s
   std::ranges::sort(groups, {}, [](const auto& group) { return std::pair(-std::ssize(group), group.front()); });
   std::vector<std::uint32_t> kinds(unknown.empty() ? 0 : hints.size(), schedule::Kinds::kNone);
   for (std::uint32_t number = 0; const std::vector<std::uint32_t>& group : groups) {
+    const bool is_own_kind = group.size() > 1 && number < kMostKinds;
+    if (!is_own_kind && has_usual) break;
     for (const std::uint32_t index : group) kinds[index] = number;
-    if (group.size() > 1 && number < kMostKinds) ++number;
+    if (is_own_kind) ++number;
   }
   return kinds;
 }
@@ -99,7 +103,7 @@ schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const Chi
       least_times.emplace_back(index, least->second.time);
     }
     effort.memory_bytes = std::min(hint.memory_bytes.value_or(effort.memory_bytes), kMostBytes);
-    if (hint.kind && !hint.cost && children.empty() && !at_least.contains(key)) unknown.push_back(index);
+    if (hint.kind && !hint.cost && past == children.end() && !at_least.contains(key)) unknown.push_back(index);
     if (!hint.cost) continue;
     most_cost = std::max(most_cost, CostOf(hint));
     if (past == children.end()) {
@@ -117,7 +121,7 @@ schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const Chi
   }
   for (const auto& [index, time] : least_times) forecast.children[index].RaiseTo({.time = time});
   forecast.is_guess = !guessed.empty() && !is_unit_known;
-  if (!forecast.is_guess) forecast.kinds = NumberKinds(hints, unknown);
+  if (!forecast.is_guess) forecast.kinds = NumberKinds(hints, unknown, /*has_usual=*/!children.empty());
   return forecast;
 }
 

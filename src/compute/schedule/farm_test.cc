@@ -165,7 +165,7 @@ TEST(FirstNights, NorForEarlierJobs) {
   cluster.RunFor(1s);
   const Job& job = List().AddUnknown(20, 2, 0).AddUnknown(4, 100, 1).Submit(cluster);
   ExpectRightAnswer(cluster, job);
-  EXPECT_LT(job.ended_at, 120s);
+  EXPECT_LT(job.ended_at, 135s);  // With the smallest job first, 150.
 }
 
 TEST(FirstNights, TinyTestsAreStillLentInBatches) {

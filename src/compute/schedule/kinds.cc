@@ -5,10 +5,7 @@
 namespace tine::schedule {
 namespace {
 
-using namespace std::chrono_literals;
-
-// Whatever other nodes say, no sum over a million children overflows.
-constexpr Duration kLongest = 2h;
+constexpr Duration kLongest = std::chrono::days(30);  // Whatever other nodes say.
 
 }  // namespace
 
@@ -23,6 +20,10 @@ std::optional<std::uint32_t> Kinds::Next() const {
   return boost::icl::first(kinds_[order_.begin()->second].pending);
 }
 
+Duration Kinds::work() const {
+  return std::chrono::round<Duration>(std::clamp<Seconds>(work_, Seconds(), Remainder::kMost));
+}
+
 template <class Change>
 void Kinds::Update(std::uint32_t index, Change change) {
   if (!Has(index)) return;
@@ -30,7 +31,7 @@ void Kinds::Update(std::uint32_t index, Change change) {
   Count(kind_of_[index], -1);
   change(kind);
   // Those that are still running have added their time, but no end.
-  kind.length = std::min(kind.worked / std::max(kind.ended, 1U), kLongest);
+  kind.length = std::chrono::round<Duration>(std::min<Seconds>(kind.worked / std::max(kind.ended, 1U), kLongest));
   Count(kind_of_[index], 1);
 }
 
@@ -43,7 +44,7 @@ void Kinds::Count(std::uint32_t number, int sign) {
   if (sign < 0) order_.erase(place);
   const std::int64_t count = sign * (is_untried ? 1 : std::int64_t{kind.pending_count});
   size_ += count;
-  work_ += count * kind.length;
+  work_ = order_.empty() ? Seconds() : work_ + (count * Seconds(kind.length));
 }
 
 void Kinds::OnPending(std::uint32_t index) {

@@ -9,8 +9,8 @@
 namespace tine::schedule {
 
 // Learns, while a fork runs, the lengths of children of which nothing was known. Those of one *kind*, such as the seeds
-// of one test, are taken to be alike. One of each kind is lent first, as a *sample*. Then come the kinds that have shown
-// themselves long, the longest first.
+// of one test, are taken to be alike. One of each kind is lent first, as a *sample*. Then come the kinds that have
+// shown themselves long, the longest first.
 class Kinds {
  public:
   static constexpr std::uint32_t kNone = UINT32_MAX;  // For a child whose length is known.
@@ -27,7 +27,7 @@ class Kinds {
   Duration LengthOf(std::uint32_t index) const { return kinds_[kind_of_[index]].length; }
   // Of those that Next would give.
   std::uint64_t size() const { return size_; }
-  Duration work() const { return work_; }
+  Duration work() const;
 
   // These are for any child.
   void OnPending(std::uint32_t index);
@@ -36,12 +36,13 @@ class Kinds {
   void OnFinished(std::uint32_t index, Duration took);
 
  private:
+  using Seconds = std::chrono::duration<double>;
   struct Kind {
     Indexes pending;
     std::uint32_t pending_count = 0;
     bool is_tried = false;
     std::uint32_t ended = 0;
-    Duration worked{};  // By those that have ended, and by those that are running so far.
+    Seconds worked{};  // By those that have ended, and by those that are running so far.
     Duration length{};
   };
 
@@ -56,7 +57,7 @@ class Kinds {
   std::map<std::uint32_t, Duration> running_;           // How far each has got.
   std::set<std::pair<Duration, std::uint32_t>> order_;  // Of kinds, by minus their length. Samples come first.
   std::uint64_t size_ = 0;
-  Duration work_{};
+  Seconds work_{};
 };
 
 }  // namespace tine::schedule

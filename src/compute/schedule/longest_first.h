@@ -43,7 +43,7 @@ class LongestFirst {
 
  private:
   Duration Left(std::uint32_t index) const;
-  // Whether it is in `kinds_` while it is pending. One that is large, or has begun, has a place of its own.
+  // Whether it is in `kinds_` while it is pending. One that has begun has a place of its own.
   bool GoesByKind(std::uint32_t index) const { return kinds_.Has(index) && !left_.contains(index); }
   Duration Scaled(double nanoseconds) const;
   bool IsLentAlone(std::uint32_t index) const;

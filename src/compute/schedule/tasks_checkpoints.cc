@@ -12,6 +12,7 @@ using State = CheckpointCopies::State;
 
 constexpr Duration kYoungestMoved = 1s;  // A younger task is likely to end sooner than it could be moved.
 constexpr Duration kPatienceWithWaiting = 1s;
+constexpr Duration kBetweenSavesOfStraggler = 6s;
 constexpr Duration kPatienceWithBackup = 24s;  // Its task may be one that leaves the processor idle on any node.
 
 }  // namespace
@@ -51,11 +52,13 @@ void Tasks::OnTurns(const TaskId& task, Duration offered, Duration used) {
   claim.cpu_seen += used;
   claim.worked -= offered - used;
   if (!IsStraggling(task, claim)) return;
-  if (claim.checkpoint_asked == Time::min()) {
+  const Time since = *(claim.straggling_since = claim.straggling_since.value_or(link_.now()));
+  // It may be long before there is a slot for it elsewhere, so it takes more, ever less often.
+  if (claim.checkpoint_asked < link_.now() - std::max(kBetweenSavesOfStraggler, (link_.now() - since) / 3)) {
     claim.checkpoint_asked = link_.now();
     link_.Emit(TakeCheckpoint{claim.serial});
   }
-  if (copies_.StateOf(task, claim.checkpoint_asked) != State::kNotTaken) link_.NoteCrawling();
+  if (copies_.StateOf(task, since) != State::kNotTaken) link_.NoteCrawling();
 }
 
 bool Tasks::IsStraggling(const TaskId& task, const Claim& claim) const {
