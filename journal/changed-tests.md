@@ -1118,3 +1118,5 @@ A second reader read each change to a test, harness or simulator check of f1de08
 After that reading, `test_a_night_is_listed_cancelled_waited_for_and_exported_as_one` was made to leave each run's receipt out of its comparison. A night's folders had none in 0.7.0, and a receipt has its folder's inode. And `test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it` failed once in its set-up, since a node writes a tombstone twice, as it did in 0.7.0. It now tries until its folder is in place. A second reader found both old tests wrong, and both new ones as strict.
 
 An independent tester of the last 30 fixes before 56e2a1e5 was their second reader. It found that 54111758 had weakened a fault test: `test_a_verified_run_that_loses_its_lead_keeps_its_running_tests` (L3764) went from three rounds with restarts to one round without. The old shape passed nine rounds of nine, and is restored. The other tests that those fixes changed, which it skimmed, are as strict.
+
+`SlowNodes.ALongTaskMovesOnFromItsCheckpointWhetherOrNotShortOnesAreWaiting` no longer tells its node that it is slow, since the simulator now [measures that](slow-machines.md). Its job must end within 303 to 310 s, where it was 310 to 325. That is stricter; the lower bound only shows that a long task began on the slow node.

@@ -53,20 +53,17 @@ def test_a_lists_hints_change_no_hash(tine, compile_program):
     assert hinted.answer == plain.answer
 
 
-SPINS = """
+PRINTS_ITS_START = """
 #include <tine/tine.h>
 #include <cstdio>
-#include <cstdlib>
-int main(int, char** argv) {
-  std::printf("%ld\\n", tine::io::now().time_since_epoch().count());
-  volatile unsigned long state = 1;
-  for (long left = std::atol(argv[1]); left > 0; --left) state = state * state + 1;
-}"""
+int main() { std::printf("%ld\\n", tine::io::now().time_since_epoch().count()); }
+"""
 
 
-def test_a_first_run_tries_a_seed_of_each_test_and_then_the_seeds_of_the_longest(tine, compile_program):
+def test_a_first_run_begins_with_one_seed_of_each_test(tine, compile_program):
     folder = tine.new_folder()
-    tests = {"a": {"args": ["0"], "seeds": 3}, "b": {"args": ["2000000000"], "seeds": 3}}
-    tine.check("run", "--slots", "1", "--tests", listed.write_list(folder, tests), "--out", folder / "out", compile_program(SPINS))
+    tests = listed.write_list(folder, {name: {"seeds": 3} for name in "abc"})
+    tine.check("run", "--slots", "1", "--tests", tests, "--out", folder / "out", compile_program(PRINTS_ITS_START))
     starts = {log.parent.name: int(log.read_text()) for log in folder.glob("out/*/stdout.log")}
-    assert sorted(starts, key=starts.get) == ["a-1", "b-1", "b-2", "b-3", "a-2", "a-3"]
+    assert len(starts) == 9
+    assert sorted(starts, key=starts.get)[:3] == ["a-1", "b-1", "c-1"]

@@ -31,8 +31,10 @@ TEST(JobHistory, AMeasuredTimeOutranksACostAndGivesCostsTheirUnit) {
 
 TEST(JobHistory, SeedsThatItDoesNotKnowAreOfOneKindAndSoAreAllLoneTestsOfAFirstRun) {
   constexpr std::uint32_t kNone = schedule::Kinds::kNone;
-  const std::vector<ChildHint> hints = {{.name = "long", .kind = 4}, {.name = "a-1", .kind = 7},
-                                        {.name = "a-2", .kind = 7},  {.name = "b", .kind = 8},
+  const std::vector<ChildHint> hints = {{.name = "long", .kind = 4},
+                                        {.name = "a-1", .kind = 7},
+                                        {.name = "a-2", .kind = 7},
+                                        {.name = "b", .kind = 8},
                                         {.name = "c", .kind = 9}};
   EXPECT_EQ(JobHistory().Foresee({.count = 5}, hints).kinds, (std::vector<std::uint32_t>{1, 0, 0, 1, 1}));
   EXPECT_EQ(TwoTests().Foresee({.count = 5}, hints).kinds, (std::vector<std::uint32_t>{kNone, 0, 0, kNone, kNone}));

@@ -39,7 +39,7 @@ struct Claim {
   Duration worked{};                    // Less the time, while it is running. See Claims::WorkOf.
   Speed speed{std::chrono::seconds(6)};
   std::optional<Time> straggling_since;  // When it first was.
-  Duration cpu_seen{};  // Its sandbox's, as far as Tasks::OnTurns has told.
+  Duration cpu_seen{};                   // Its sandbox's, as far as Tasks::OnTurns has told.
   // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
   mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
 

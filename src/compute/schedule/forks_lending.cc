@@ -281,7 +281,11 @@ Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {
   const TaskId task = fork.family->ChildId(index);
   Unpend(fork, index);
   loans_[task] = {to, link_.now()};
-  return {index, fork.GrantsOf(index), again_.contains(task), {}, fork.order.Expected(index).memory_bytes,
+  return {index,
+          fork.GrantsOf(index),
+          again_.contains(task),
+          {},
+          fork.order.Expected(index).memory_bytes,
           fork.order.LengthOf(index)};
 }
 

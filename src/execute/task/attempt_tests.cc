@@ -55,10 +55,8 @@ Result<> Attempt::RunTests(std::uint64_t argument) {
   std::vector<ChildHint> hints;
   for (const ListedTest& test : test_.list()->tests) {
     const TestSetup& setup = test_.list()->setups[test.setup];
-    hints.push_back({.name = test.name,
-                     .cost = setup.cost_seconds,
-                     .memory_bytes = setup.memory_bytes,
-                     .kind = test.setup});
+    hints.push_back(
+        {.name = test.name, .cost = setup.cost_seconds, .memory_bytes = setup.memory_bytes, .kind = test.setup});
   }
   host_.DescribeChildren(hints);
   TRY(children_.Fork({.parent = id_, .count = count, .argument = argument, .thread_pointer = stage_.thread_pointer}));
