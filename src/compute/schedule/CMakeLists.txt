@@ -18,3 +18,5 @@ target_sources(schedule_test PRIVATE job_queue_test.cc scouting_test.cc subtrees
 target_sources(tine_schedule PRIVATE cancelled_tests.cc)
 target_sources(tine_schedule PRIVATE kinds.cc speed.cc)
 target_sources(schedule_test PRIVATE farm_test.cc)
+target_sources(tine_schedule PRIVATE searches.cc sources.cc)
+target_sources(schedule_test PRIVATE slow_holders_test.cc)
