@@ -11,6 +11,6 @@ Each bug's page has the cost of its own fix, where that was measured.
 | A shell script of many short programs, s | 9.67, 9.33, 9.58 | 9.82, 9.83, 9.64 |
 | Python that only computes, s | 3.53, 3.31, 3.62 | 3.60, 4.80, 4.50 |
 
-The night's time is the same. The medians of checkpoints and of Python rose by 54% and 28%, and neither cause was traced.
+The night's time is the same. The medians of checkpoints and of Python rose by 54% and 28%. The first was [noise](slow-machines.md#the-rise-in-checkpoint-bytes-was-noise), and the second was not traced.
 
 **The later commit's three nights failed their check,** for two `traces` jobs; all else matched. It had been given the earlier checkout's plain answers for jobs that fork, and each checkout draws those jobs' seeds afresh. So those two answers were not verified there.

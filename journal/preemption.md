@@ -67,6 +67,8 @@ a wait of under 1 s keeps its slot, unless its run's tasks are known to be short
 
 ## Slow nodes
 
+[A later rule](slow-machines.md) has replaced the fixed share of this section.
+
 A backup was made only under an eighth of a processor. A test that shared its core with one other process took twice as long, beside idle nodes. Ticks would measure progress directly, but are counted only for some tasks, and
 differ between tests by more than nodes do. So the rate is processor time over the time for which the sandbox had the turn. Under 0.55 for three stretches of 8 s, the task takes a checkpoint and is backed up from there; the attempt that is
 behind is soon stopped. A backup, unlike a move, cannot leave it without a slot. Backups used to wait until the fork had nothing else to lend, which for the longest test is too late.
