@@ -100,7 +100,7 @@ const Job& SubmitRounds(Simulation& cluster, std::uint32_t rounds, std::uint32_t
 
 TEST(SlowNodes, OneThatLeadsALargeJobGivesItUpEarly) {
   for (const auto& [slow, width, moves] :
-       {std::tuple(NodeId{0}, 3000U, true), {NodeId{1}, 3000U, false}, {NodeId{0}, 100U, false}}) {
+       {std::tuple(NodeId{0}, 3000U, true), {NodeId{1}, 3000U, false}, {NodeId{0}, 30U, false}}) {
     Cluster cluster(4, 8);
     cluster.Slow(slow, 4);
     const Job& job = SubmitRounds(cluster, 4, width);

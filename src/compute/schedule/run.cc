@@ -18,8 +18,9 @@ constexpr Epoch kLastEpochToMoveRoot{3};
 constexpr double kTooSlowToLead = 0.6;
 constexpr Duration kYoungestToMove = std::chrono::seconds(1);
 constexpr Duration kOldestToMove = std::chrono::seconds(10);
-constexpr Duration kLeastWorkToMove = std::chrono::seconds(1);  // Left, for each slot of the cluster.
-constexpr int kLeastBusyRoot = 20;                              // It has run for such a part of the time.
+constexpr Duration kLeastWorkToMove = std::chrono::seconds(1);  // Done or waiting, for each slot of the cluster.
+constexpr std::uint32_t kFewestSlotsCounted = 32;
+constexpr int kLeastBusyRoot = 20;  // It has run for such a part of the time.
 
 }  // namespace
 
@@ -142,8 +143,10 @@ bool Run::IsLeadTooSlow() const {
   const Claim* root = tasks_.FindClaim(TaskId::Root());
   if (root == nullptr || root->remake || root->forked == 0 || ticket().job.tests) return false;
   const Duration ran = root->worked + (root->is_running() ? link_.now() : Time());
-  return link_.node().relative_speed() < kTooSlowToLead && ran > age / kLeastBusyRoot &&
-         tasks_.forks().BacklogTime() > kLeastWorkToMove * link_.node().cluster.slots && !link_.Keepers().empty();
+  if (link_.node().relative_speed() >= kTooSlowToLead || ran < age / kLeastBusyRoot) return false;
+  const Duration work = crew_.Total().task_cpu + tasks_.forks().BacklogTime();
+  return work > kLeastWorkToMove * std::max(link_.node().cluster.slots, kFewestSlotsCounted) &&
+         !link_.Keepers().empty();
 }
 
 // The first telling may have been lost.
