@@ -55,8 +55,13 @@ void SimulatedNode::SayThatItCrawls() {
 
 void SimulatedNode::LookAtAttempts(Scheduler& scheduler) {
   if (world_.now() - looked_ < 250ms) return;
-  looked_ = world_.now();
+  const Time last = std::exchange(looked_, world_.now());
   for (auto& [serial, attempt] : attempts_) {
+    const Duration unsliced = std::min(attempt.unsliced.second, looked_) - std::max(attempt.unsliced.first, last);
+    if (unsliced > 0s && !attempt.parked_since) {
+      attempt.offered += unsliced;
+      attempt.used += std::chrono::duration_cast<Duration>(unsliced / world_.machine(id_).slowness);
+    }
     if (attempt.offered == 0s) continue;
     scheduler.OnTurns(attempt.id, std::exchange(attempt.offered, {}), std::exchange(attempt.used, {}));
   }
@@ -212,9 +217,11 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Compute& compute) {
     attempt.progress.left_to_compute = *compute.time;
     return ComputeSlice(attempt);
   }
+  const Duration took = compute.time ? world_.Slowed(id_, *compute.time) : std::chrono::years(1);
+  attempt.unsliced = {world_.now(), world_.now() + took};
   if (!compute.time) return;
   attempt.cpu += *compute.time;
-  ContinueAfter(world_.Slowed(id_, *compute.time), attempt.id.serial);
+  ContinueAfter(took, attempt.id.serial);
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Scan& scan) {

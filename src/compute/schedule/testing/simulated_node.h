@@ -64,6 +64,7 @@ class SimulatedNode {
     bool is_checkpoint_wanted = false;
     std::optional<Time> parked_since;
     Duration cpu{};
+    std::pair<Time, Time> unsliced;  // From when until when it last computed in one piece.
     Duration offered{};  // Since the last look, and how much of that it computed.
     Duration used{};
   };
