@@ -77,6 +77,7 @@ inline constexpr std::uint64_t kTraceCalls = 1;     // Each system call is sent 
 inline constexpr std::uint64_t kTranslateOnly = 2;  // No code is run where it lies.
 inline constexpr std::uint64_t kHashMemory = 4;     // The digest has each process's memory, as it ends.
 inline constexpr std::uint64_t kCheckSweep = 8;     // Where `cpuid` can fault, one that runs where it lies is a crash.
+inline constexpr std::uint64_t kTraceOpens = 16;    // The path of each file that it opens or runs is sent as a kTrace.
 
 // The option for a step of a test. Its outputs are all the files that it wrote, named from the root, with a copy for
 // each new link to a file. A kPassedName tells of each other change.
@@ -95,6 +96,13 @@ inline constexpr std::uint64_t kMayObject = 1 << 24;
 inline constexpr std::uint64_t kSeesStops = 1 << 25;
 // The test is one of several seeds, and only plusargs have its own.
 inline constexpr std::uint64_t kHasSeedInPlusargs = 1 << 26;
+// The test is one of several seeds, and only its command, its arguments or its variables can have its own.
+inline constexpr std::uint64_t kHasSeedInWords = 1 << 27;
+
+// Begins the subject of an objection to a simulator's status. Then comes '1' if the simulator printed an error at which
+// it ends, and else '0'. If its stdout is a file, the last line of that follows, and the path from the test's folder of
+// each file that it wrote, each after a NUL.
+inline constexpr char kSubjectOfStatus = '=';
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {
@@ -144,6 +152,7 @@ struct Message {
     // With kMayObject, and at the end: why a simulator showed no success. That follows a line with its subject, such as
     // the name of one of cocotb's tests. An error in the text that has the subject has told of it already.
     kObjection = 24,
+    kGivenBytes = 25,  // With kMayObject: the size of the last output's start that is still as an image had it.
   };
   static constexpr std::uint32_t kMostPayloadBytes = 64 << 10;
 

@@ -10,7 +10,7 @@ namespace tine::schedule {
 // What each child of a fork is expected to take. Empty if nothing is known.
 struct Forecast {
   std::vector<Effort> children;
-  bool is_guess = false;  // No time was ever measured, so only their proportions mean anything.
+  bool is_guess = false;             // No time was ever measured, so only their proportions mean anything.
   std::vector<std::uint32_t> kinds;  // See Kinds.
 };
 

@@ -65,7 +65,7 @@ class SimulatedNode {
     std::optional<Time> parked_since;
     Duration cpu{};
     std::pair<Time, Time> unsliced;  // From when until when it last computed in one piece.
-    Duration offered{};  // Since the last look, and how much of that it computed.
+    Duration offered{};              // Since the last look, and how much of that it computed.
     Duration used{};
   };
 
