@@ -70,7 +70,20 @@ A real-time process on each core withheld the time. The nights had the benchmark
 
 Only the slow machine saved tests to move them, seven times in the two nights. The earlier build had next to no tail in this second night, so these times show only that nothing got much slower.
 
-LARGE
+The large job was `full_size.cc` with 40 GB and 12,000 tasks, on a fresh cluster each time. The slow machine kept a quarter of its time.
+
+| Build | Clean, s | A slow worker | A slow lead |
+|---|---|---|---|
+| With [whole stretches](whole-stretches.md), and without these changes | | | Cancelled after about 70, with one task left |
+| With these changes, and without whole stretches | 32.6 | | 54.0 |
+| With both | 33.5 | 29.4 | **34.1 and 34.5** |
+
+A slow lead gave the job up after 1.9 s, and the next had it 0.2 to 1.6 s later. It stays a holder of what it has made, so the gain needs both changes. No clean run changed its lead.
+
+**The first rule missed a lead.** It asked for a second of waiting work for each slot, and this job's first fork lasts only 3 s. A lead that was slow from before the submission kept its job, which was cancelled after 70 s.
+The work that is done now counts too. That very case was not run again.
+
+With 32 slots on 8 cores the job took 50.7 s, and no node was judged slow. So the replaced lead of the earlier run at 200 GB did not repeat, and the judging of health was not changed.
 
 ## The rise in checkpoint bytes was noise
 
@@ -88,4 +101,5 @@ The bytes follow how many tests are preempted, and that follows which user's job
 
 - A preempted test with under 10 s of work loses that if its last node is lost, or removed, while it waits.
 - A slow task takes a checkpoint every 6 s at first, and ever less often, until it has moved.
+- A node's speed is known only once it has run tasks, so an idle one can still be chosen to lead. A lead that becomes slow after its job's first 10 s keeps the job, unless it falls under an eighth.
 - A processor that is slow but not shared still shows only in the pace of a fork's short tasks.
