@@ -321,6 +321,8 @@ Result<Hash> RunCache::Put(ByteView bytes, Position position) {
   return state_->Put(bytes, /*made=*/true, position);
 }
 
+Result<Hash> RunCache::PutEvenIfFull(ByteView bytes) { return state_->Put(bytes, /*made=*/true, /*position=*/{}); }
+
 Result<Hash> RunCache::PutCopy(ByteView bytes) { return state_->Put(bytes, /*made=*/false, /*position=*/{}); }
 
 void RunCache::KeepCopies(std::span<const Hash> hashes) {
@@ -429,6 +431,8 @@ void RunCache::RetireIfFull(std::span<const Hash> hashes) {
 void RunCache::KeepEvenIfFull(const Hash& hash) { state_->expendable.Erase(hash); }
 
 std::uint32_t RunCache::spill_faults() const { return state_->shelf->spill->faults(); }
+
+bool RunCache::has_spilled() const { return !state_->shelf->spill->empty(); }
 
 bool RunCache::IsCramped() const { return state_->shelf->spill->IsCramped(); }
 

@@ -57,6 +57,8 @@ class RunCache : public BlobSink {
   // For a blob that was made here. Fails once the run has spilled too much for its disk.
   Result<Hash> Put(ByteView bytes) override { return Put(bytes, /*position=*/{}); }
   Result<Hash> Put(ByteView bytes, Position position);
+  // For the little that a task which has been stopped still has to put.
+  Result<Hash> PutEvenIfFull(ByteView bytes);
   // For one that can be fetched again. It is dropped rather than spilled.
   Result<Hash> PutCopy(ByteView bytes);
   // These will be read again and again, so they are to last as long as what was made here.
@@ -101,6 +103,7 @@ class RunCache : public BlobSink {
   // As Retire, for those that were not made here.
   void RetireCopies(std::span<const Hash> hashes);
 
+  bool has_spilled() const;
   // Whether its spill file takes more than a third of what that disk has left.
   bool IsCramped() const;
   // See SpillFile::CheckRoom.
