@@ -63,7 +63,8 @@ Below level 11 the entry still has the bytes, because a node of 0.7.0 may make t
 | 99 MB, no cluster | 0.37 to 0.38 | 8.6 to 9.7 |
 | 99 MB, three nodes | 0.5 to 3.0 | 1.1 to 2.8 |
 
-Without a cluster each chunk is a file, and those were synced one at a time. They are now synced 64 at a time.
+Without a cluster each chunk is a file, and those were synced one at a time. They are now synced 64 at a time, and three more runs of the third row took 0.9 to 2.8 s.
+Tests that end by themselves pay nothing that shows: 5,000 tiny ones took 1.25 to 1.43 s of processor time before, and 1.28 to 1.40 s after, in four runs of each.
 
 ## A test that has ended
 

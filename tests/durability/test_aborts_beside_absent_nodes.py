@@ -10,7 +10,7 @@ import pytest
 
 from harness.etcd import SiteEtcd
 from harness.listed import SUBJECT, verdicts, write_list
-from harness.open_bugs import BrokenPromise, promise
+from harness.open_bugs import promise
 from harness.processes import cpu_seconds_below, wait_until
 
 pytestmark = pytest.mark.cluster

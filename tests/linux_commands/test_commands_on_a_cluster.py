@@ -146,7 +146,8 @@ def test_a_cluster_takes_commands_only_once_its_upgrade_is_finished(folder, tmp_
     thaw(release, "cluster", tmp_path / "c")
     with cluster_in_own_network(tmp_path / "c") as cluster:
         refused = cluster.up(3).run(*job)
-        assert refused.code == 2 and f"needs level {level + 1}, and the cluster is at level {level}; use the earlier" in refused.stderr, refused
+        advice = f"needs level {level + 1}, and the cluster is at level {level}; use the earlier"
+        assert refused.code == 2 and advice in refused.stderr, refused
         cluster.check("cluster", "finish-upgrade")
         cluster.check("run", *job)
 
@@ -157,6 +158,7 @@ def test_an_upgraded_client_can_run_commands_before_the_upgrade_is_finished(fold
     with cluster_in_own_network(tmp_path / "c") as cluster:
         tests = {"good": {"command": "echo said; echo logged > sim.log"}, "bad": {"command": "exit 3"}}
         ran = cluster.up(3).run("--tests", write_list(folder, tests, image=str(shell_image())))
-        assert "1 passed, 1 failed" in ran.stderr and (ran.files["good/stdout.log"], ran.files["good/sim.log"]) == (b"said\n", b"logged\n"), ran
+        assert "1 passed, 1 failed" in ran.stderr, ran
+        assert (ran.files["good/stdout.log"], ran.files["good/sim.log"]) == (b"said\n", b"logged\n"), ran
         cluster.check("cluster", "finish-upgrade")
         cluster.check("replay", ran.result["run"])
