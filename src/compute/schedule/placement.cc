@@ -29,6 +29,15 @@ constexpr Duration kLeastGainOfScout = 5 * kTimeOfScout;
 constexpr Duration kLeastGainOfSample = 100ms;  // With its sandbox it takes a few milliseconds.
 constexpr int kWorkPerTellingWait = 4;
 
+constexpr std::size_t kManyIntervals = 256;
+constexpr Duration kBetweenCounts = 10ms;
+
+// Of children that read many nodes' data. A home then has little of it, and goes at the pace of its link.
+constexpr std::int64_t kFewestToShowWaits = 256;
+constexpr int kWaitPerWork = 3;
+constexpr int kWaitersPerSlot = 3;
+constexpr int kBytesPerByteOfHome = 4;
+
 void AddToMean(Duration& mean, Duration sample) { mean = mean == 0s ? sample : mean + (sample - mean) / 4; }
 
 }  // namespace
@@ -141,13 +150,24 @@ bool Placement::HasWorkFor(NodeId node) const {
   const bool is_here = node == link_.self();
   if (!is_here && (IsKeptHere() || (!homes_.CountOf(node) && payoff_.IsBurden(node)))) return false;
   if (IsKeptHere() || homes_.CountOf(node) > 0) return true;
-  return homes_.count() + icl::length(scouting_.unseen()) < icl::length(pending_) || BestTheft().has_value();
+  // The owner asks for itself at every event, and to count thousands of scattered children would take all its time.
+  const bool counts = !is_here || pending_.iterative_size() < kManyIntervals || link_.now() >= next_count_;
+  if (counts && HasHomeless()) return true;
+  if (counts && is_here) next_count_ = link_.now() + kBetweenCounts;
+  return BestTheft().has_value();
 }
+
+bool Placement::HasHomeless() const { return homes_.count() + icl::length(scouting_.unseen()) < icl::length(pending_); }
 
 // A node that has run out may be about to get more of its own.
 std::optional<Homes::Theft> Placement::BestTheft() const {
-  return scouting_.unseen().empty() || !scouting_.is_under_way() ? homes_.BestTheft(times(), link_.now())
-                                                                 : std::nullopt;
+  const bool may_get_more = !scouting_.unseen().empty() && scouting_.is_under_way() && !WaitsEvenAtHome();
+  return may_get_more ? std::nullopt : homes_.BestTheft(times(), link_.now());
+}
+
+bool Placement::WaitsEvenAtHome() const {
+  const std::int64_t at_home = static_cast<std::int64_t>(finished_) - stolen_finished_;
+  return scouting_.has_sorted() && at_home >= kFewestToShowWaits && waits_at_home_ / at_home > kWaitPerWork * each_;
 }
 
 bool Placement::IsMeantForLater(std::uint32_t index) const {
@@ -160,7 +180,9 @@ bool Placement::IsMeantForLater(std::uint32_t index) const {
 std::vector<std::uint32_t> Placement::Take(NodeId node, std::uint32_t slots, std::uint64_t most) {
   if (IsKeptHere() || !UsesHomes()) return {};
   if (homes_.CountOf(node) == 0) {
-    if (const Indexes homeless = pending_ - homes_.all() - scouting_.unseen(); !homeless.empty()) {
+    const bool may_have_homeless = pending_.iterative_size() < kManyIntervals || HasHomeless();
+    const Indexes homeless = may_have_homeless ? pending_ - homes_.all() - scouting_.unseen() : Indexes();
+    if (!homeless.empty()) {
       GiveStretch(node, slots, homeless);
     } else if (const std::optional<Homes::Theft> theft = BestTheft()) {
       stolen_ += homes_.Steal(*theft, node, times(), link_.now());
@@ -240,7 +262,7 @@ void Placement::Observe(std::uint32_t index, NodeId node, const Finished& finish
   payoff_.Observe(node, finished.took - waited, waited);
   ScoutIfWorthIt();
   if (!UsesHomes()) return homes_.Clear();
-  homes_.ObserveTime(node, finished.took - waited);
+  homes_.ObserveTime(node, finished.took - waited + (WaitsEvenAtHome() ? waited / kWaitersPerSlot : 0s));
   if (payoff_.IsBurden(node) && !icl::contains(placed_, index)) homes_.Drop(node);
 }
 
@@ -273,7 +295,7 @@ Homes::Times Placement::times() const {
   const std::int64_t others = std::max<std::int64_t>(static_cast<std::int64_t>(finished_) - stolen_finished_, 1);
   const Duration measured = stolen_finished_ > 0 ? waits_of_stolen_ / stolen_finished_ - waits_at_home_ / others : 0s;
   return {each_, std::max({least, measured, earlier_move_, balance_.moving_time()}), link_.options().slots,
-          scouting_.has_sorted() ? least : 0s};
+          scouting_.has_sorted() ? least / (WaitsEvenAtHome() ? kBytesPerByteOfHome : 1) : 0s};
 }
 
 std::optional<NodeId> Placement::HolderOf(std::optional<std::uint32_t> sibling) const {
