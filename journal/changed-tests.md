@@ -1126,6 +1126,8 @@ After that reading, `test_a_night_is_listed_cancelled_waited_for_and_exported_as
 
 An independent tester of the last 30 fixes before 56e2a1e5 was their second reader. It found that 54111758 had weakened a fault test: `test_a_verified_run_that_loses_its_lead_keeps_its_running_tests` (L3764) went from three rounds with restarts to one round without. The old shape passed nine rounds of nine, and is restored. The other tests that those fixes changed, which it skimmed, are as strict.
 
+`SlowNodes.ALongTaskMovesOnFromItsCheckpointWhetherOrNotShortOnesAreWaiting` no longer tells its node that it is slow, since the simulator now [measures that](slow-machines.md). Its job must end within 303 to 310 s, where it was 310 to 325. That is stricter; the lower bound only shows that a long task began on the slow node.
+
 The fixes of W3122 and W3123 changed these. They await a second reader.
 
 | Change | Why |
