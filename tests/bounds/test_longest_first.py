@@ -51,3 +51,19 @@ def test_a_lists_hints_change_no_hash(tine, compile_program):
     plain, hinted = run(), run(cost=100, memory="900G")
     assert hinted.result["status"] == "ok"
     assert hinted.answer == plain.answer
+
+
+PRINTS_ITS_START = """
+#include <tine/tine.h>
+#include <cstdio>
+int main() { std::printf("%ld\\n", tine::io::now().time_since_epoch().count()); }
+"""
+
+
+def test_a_first_run_begins_with_one_seed_of_each_test(tine, compile_program):
+    folder = tine.new_folder()
+    tests = listed.write_list(folder, {name: {"seeds": 3} for name in "abc"})
+    tine.check("run", "--slots", "1", "--tests", tests, "--out", folder / "out", compile_program(PRINTS_ITS_START))
+    starts = {log.parent.name: int(log.read_text()) for log in folder.glob("out/*/stdout.log")}
+    assert len(starts) == 9
+    assert sorted(starts, key=starts.get)[:3] == ["a-1", "b-1", "c-1"]

@@ -10,7 +10,7 @@ import pytest
 
 from harness.etcd import SiteEtcd
 from harness.listed import SUBJECT, verdicts, write_list
-from harness.open_bugs import BrokenPromise, promise
+from harness.open_bugs import promise
 from harness.processes import cpu_seconds_below, wait_until
 
 pytestmark = pytest.mark.cluster
@@ -198,7 +198,6 @@ int main() {
     assert [task for task in ended if f"r{task[2:]}" not in files] == []
 
 
-@pytest.mark.xfail(strict=True, raises=BrokenPromise, reason="L3636: `rm` does not wait for the holders of shown text, and forgets them")
 def test_a_run_that_is_removed_while_the_holders_of_its_text_are_down_comes_back_with_it(start_cluster, compile_program, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(7, *SMALL, *site.flags)

@@ -17,7 +17,7 @@ constexpr std::size_t kMostPreviewed = 512;  // The parent is busy with these if
 constexpr std::uint32_t kLongestGap = 1024;  // Its children are joined one by one.
 constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kSlownessRemembered = 10s;
-constexpr Duration kShortestMovedEarly = 30s;
+constexpr Duration kShortestMovedEarly = 5s;
 constexpr Duration kSilenceRemembered = 60s;
 constexpr Duration kFullDiskRemembered = 60s;
 constexpr Duration kForGood = std::chrono::years(1);
@@ -274,7 +274,10 @@ void Forks::ShedResultsAhead() {
 }
 
 void Forks::OnCheckpoint(const TaskId& task, Duration done) {
-  if (Fork* fork = Find(task)) fork->order.OnCheckpoint(fork->IndexOf(task), done);
+  Fork* fork = Find(task);
+  if (fork == nullptr) return;
+  fork->order.OnCheckpoint(fork->IndexOf(task), done, icl::contains(fork->pending, fork->IndexOf(task)));
+  UpdateBacklog(*fork);
 }
 
 bool Forks::IsPending(const TaskId& task) const {
@@ -335,6 +338,10 @@ bool Forks::OnWorked(const TaskId& task, NodeId node, std::optional<Duration> wo
     }
   }
   if (loan.node == node) loan.worked = worked;
+  if (Fork* fork = worked ? Find(task) : nullptr) {
+    fork->order.OnWorked(fork->IndexOf(task), *worked);
+    UpdateBacklog(*fork);
+  }
   if (worked && task.depth() == 1) efforts_.OnGotTo(TaskId::FirstTryOf(task.number()), {.time = *worked});
   return false;
 }
@@ -396,7 +403,10 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
   racing_until_.erase(task);
   fork->pace.Observe(from, finished.took, finished.data.waited, fork->order.LengthRatio(fork->IndexOf(task)));
-  fork->order.OnFinished(fork->IndexOf(task), finished.took);
+  // That counts the work before its checkpoint, and no time that its node withheld.
+  const Duration cpu = std::get<Answer>(finished.ending).effort.time;
+  fork->order.OnFinished(fork->IndexOf(task), cpu > 0s ? cpu : finished.took);
+  if (fork->order.size() > 0) UpdateBacklog(*fork);
   if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
   if (fork->placement) {
     fork->placement->Observe(fork->IndexOf(task), from, finished);
@@ -516,14 +526,17 @@ bool Forks::IsLate(const TaskId& task, const Loan& loan) {
   if (overdue || peers.IsSuspect(loan.node)) return true;
   const Fork* fork = Find(task);
   if (fork == nullptr || loan.remake) return false;
-  if (!fork->pending.empty()) {
-    // A slow slot is better than none, except for a task that would end there after all other work.
-    const Load& load = link_.node().cluster;
-    return load.work > 0s && IsKnownSlow(loan.node) && link_.ticket()->has_checkpoints() &&
-           Expected(task).time > std::max(load.work / std::max(load.slots, 1U) / 3, kShortestMovedEarly);
-  }
-  if (fork->pace.IsSlow(loan.node)) slow_until_[loan.node] = link_.now() + kSlownessRemembered;
-  return IsKnownSlow(loan.node);
+  if (fork->pending.empty() && fork->pace.IsSlow(loan.node)) slow_until_[loan.node] = link_.now() + kSlownessRemembered;
+  return IsKnownSlow(loan.node) && DeservesBackup(*fork, task);
+}
+
+// A slow slot is better than none, except for a task that would end there after all other work.
+bool Forks::DeservesBackup(const Fork& fork, const TaskId& task) const {
+  if (fork.pending.empty()) return true;
+  const Load& load = link_.node().cluster;
+  const Effort expected = Expected(task);
+  return load.work > 0s && link_.ticket()->has_checkpoints() && expected.time > kShortestMovedEarly &&
+         load.IsPressing(expected);
 }
 
 bool Forks::IsQuickerHere(const TaskId& task, const Loan& loan) const {

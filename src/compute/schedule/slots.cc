@@ -52,7 +52,8 @@ auto Slots::StandingOf(const Contender& contender) const {
   // Past usage counts too, or a run of endless small rounds would always look small.
   const Outlook outlook = tasks.outlook();
   const Duration size = std::max(tasks.forks().BacklogTime(), outlook.work) + contender.usage / 4;
-  Duration pressing = node_.cluster.IsPressing(outlook.next) ? outlook.next.time : 0s;
+  // A slow node leaves those to others.
+  Duration pressing = node_.cluster.IsPressing(outlook.next) && node_.relative_speed() == 1 ? outlook.next.time : 0s;
   // Until its root has run, nobody knows how long its children are.
   if (shares_.Horizon() > 0s && tasks.forks().IsPending(TaskId::Root())) pressing = Duration::max();
   return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently() && pressing == 0s,
@@ -64,11 +65,17 @@ auto Slots::StandingOf(const Contender& contender) const {
 
 Slots::Contender* Slots::MostDeserving(const std::function<bool(const Contender&)>& eligible) {
   Contender* best = nullptr;
-  decltype(StandingOf(*best)) best_standing;
+  // This runs at every event while a slot is free, and the standing of a run with a large fork is dear.
+  std::optional<decltype(StandingOf(*best))> best_standing;
   for (auto& [run, contender] : contenders_) {
     if (!contender.run.busy()) continue;
+    if (best == nullptr) {
+      if (eligible(contender)) best = &contender;
+      continue;
+    }
+    if (!best_standing) best_standing = StandingOf(*best);
     const auto standing = StandingOf(contender);
-    if ((best != nullptr && standing >= best_standing) || !eligible(contender)) continue;
+    if (standing >= *best_standing || !eligible(contender)) continue;
     best = &contender;
     best_standing = standing;
   }

@@ -88,6 +88,18 @@ std::optional<std::pair<ByteView, abi::ImageEntry>> ImageStack::Find(const fs::p
   return {};
 }
 
+std::vector<std::string> ListPaths(ByteView image) {
+  const Index index(image);
+  std::vector<std::string> paths(index.count());
+  for (std::uint64_t number = 0; number < index.count(); ++number) {
+    const abi::ImageEntry folder = index.Entry(number);
+    for (std::uint64_t child = folder.start; S_ISDIR(folder.mode) && child < folder.start + folder.size; ++child) {
+      paths[child] = paths[number] + "/" + std::string(index.Name(child));
+    }
+  }
+  return paths;
+}
+
 ImageStack::Entry ImageStack::At(const fs::path& real) const {
   const auto found = Find(real);
   if (!found) return {};
