@@ -118,3 +118,5 @@ The steps are [the manual's](../docs/scale.md#measuring-your-own-machines), with
 - In the first night's native run, two machines did not finish in the time that we had allowed. Their shares were run again on two others.
 
 **The next question:** with the new index, eviction and fetching together, where does the job of 200 GB spend its time at full size? Only sixteen machines can hold it.
+
+**And then:** what do all the changes give together, beside f1de0823 on the same machines: clean, under faults, with a slow lead, and for shuffles and trees? Each of those takes a set of sixteen for half an hour, and the trees one machine.
