@@ -14,6 +14,10 @@ constexpr auto kLongestFresh = 1000ms;
 // For so many times as long, it is given out while the next is being made.
 constexpr int kStaleness = 5;
 constexpr auto kPatience = 3s;
+// A keeper whose host half works may go long without a verdict. So the next in line is asked too, but only after the
+// first has had its time, since that one must then ask every lead.
+constexpr auto kPatienceWithKeeper = kPatience + 500ms;
+constexpr std::size_t kKeepersAsked = 2;
 constexpr auto kKeptAfterUse = 30min;
 
 void AddAsLate(std::span<const RunId> runs, Digests& digests) {
@@ -23,22 +27,49 @@ void AddAsLate(std::span<const RunId> runs, Digests& digests) {
 }  // namespace
 
 Digests ReadDigestsFor(const Catalog& catalog, const User& reader, std::span<const RunId> runs) {
+  struct Gathering {
+    Mutex mutex;
+    std::condition_variable_any changed;
+    std::size_t unanswered GUARDED_BY(mutex) = 0;
+    std::map<unsigned, std::vector<RunId>> missing GUARDED_BY(mutex);  // By shard.
+    Digests digests GUARDED_BY(mutex);
+  };
+  const auto all = std::make_shared<Gathering>();
+  const auto is_over = [&]() REQUIRES(all->mutex) { return all->unanswered == 0 || all->missing.empty(); };
   const std::shared_ptr<const ClusterView> view = catalog.peers.view();
-  std::array<std::vector<RunId>, RunTable::kShards> by_shard;
-  for (const RunId run : runs) by_shard.at(RunTable::ShardOf(run)).push_back(run);
-  std::map<NodeId, CollectDigests> requests;
-  Digests all;
-  for (unsigned shard = 0; shard < RunTable::kShards; ++shard) {
-    const std::vector<NodeId> nodes = view->LiveFirst(InLineFor(shard, *view));
-    if (nodes.empty() || by_shard.at(shard).empty()) continue;
-    CollectDigests& request = requests[nodes.front()];
-    request.reader = reader;
-    std::ranges::copy(by_shard.at(shard), std::back_inserter(request.runs));
+  {
+    const MutexLock lock(all->mutex);
+    for (const RunId run : runs) all->missing[RunTable::ShardOf(run)].push_back(run);
   }
-  for (auto& [node, some] : Errand(catalog.peers).AskEach(requests)) {
-    some ? all.merge(*some) : AddAsLate(requests.at(node).runs, all);
+  for (std::size_t place = 0; place < kKeepersAsked; ++place) {
+    std::map<NodeId, CollectDigests> requests;
+    {
+      const MutexLock lock(all->mutex);
+      all->changed.wait_for(all->mutex, kPatienceWithKeeper, is_over);
+      for (const auto& [shard, some] : all->missing) {
+        const std::vector<NodeId> nodes = view->LiveFirst(InLineFor(shard, *view));
+        if (place < nodes.size()) std::ranges::copy(some, std::back_inserter(requests[nodes[place]].runs));
+      }
+      all->unanswered += requests.size();
+    }
+    for (auto& [node, request] : requests) {
+      request.reader = reader;
+      catalog.peers.Scatter({&node, 1}, request, [all, asked = request.runs](const std::vector<Bytes>& replies) {
+        Result<Digests> some = DecodeReply<Digests>(replies.front());
+        const MutexLock lock(all->mutex);
+        --all->unanswered;
+        if (some) {
+          all->digests.merge(*some);
+          for (const RunId run : asked) all->missing.erase(RunTable::ShardOf(run));
+        }
+        all->changed.notify_all();
+      });
+    }
   }
-  return all;
+  const MutexLock lock(all->mutex);
+  all->changed.wait(all->mutex, is_over);
+  for (const auto& [shard, some] : all->missing) AddAsLate(some, all->digests);
+  return std::exchange(all->digests, {});
 }
 
 std::map<RunId, RecentRuns::Run> DigestCache::FindReadable(const CollectDigests& request, Digests& late) {
