@@ -315,6 +315,7 @@ bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
   }
   Fork* fork = Find(task);
   if (fork != nullptr ? !icl::contains(fork->unfinished, fork->IndexOf(task)) : !expected) return false;
+  if (IsTooDearFor(task, node)) return false;
   // One that was taken back from a slow node stays pending, or a free slot might find it lent again each time.
   if (fork != nullptr && IsKnownSlow(node) && racing_until_.contains(task)) return true;
   loans_[task] = {node, link_.now()};
@@ -420,6 +421,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   ReleaseGivenUp();
   NoteCrawlingNode();
   DropSuspectHomes();
+  RecallDearLoans();
   UpdateEstimates();
   std::vector<std::pair<TaskId, bool>> late;
   for (const auto& [task, loan] : loans_) {

@@ -124,6 +124,8 @@ class Forks {
   // Whether a pending child had better wait, although it is the next of that join.
   bool IsBehindLonger(const TaskId& task, const Join& join) const;
   void OnCheckpoint(const TaskId& task, Duration done);
+  // An attempt here has read that much.
+  void OnFootprint(const TaskId& task, std::uint64_t size_bytes);
   void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches);
 
   // To this node. There must be such a child. If slots `may_spread`, each stays with the family that gave it up, since
@@ -231,6 +233,8 @@ class Forks {
   void NoteCrawlingNode();
   void NoteUnfit(NodeId node, ErrorCode why, Duration wasted);
   void DropSuspectHomes();
+  bool IsTooDearFor(const TaskId& task, NodeId node) const;
+  void RecallDearLoans();
   void UpdateEstimates();
   void NoteCrowding(Time since);
   bool IsLate(const TaskId& task, const Loan& loan);

@@ -49,7 +49,7 @@ const Forks::Fork* Forks::DeepestForHere() const {
 // Results can be joined only in order, and those that wait for it are bounded.
 bool Forks::IsLentByLength(const Fork& fork) const {
   return fork.order.size() > 0 && ready_bytes_ <= link_.options().result_bytes / 2 &&
-         !(fork.placement && fork.placement->FollowsData());
+         !(fork.placement && (fork.placement->FollowsData() || fork.placement->IsKeptHere()));
 }
 
 // The accountant does not know who is unfit for this run. If its largest node may be, this goes by those that pull.
@@ -241,6 +241,34 @@ void Forks::OnScouted(const ScoutChildren& order, std::span<const FirstTouch> to
   const auto fork = open_.find(ForkId::Of(order.fork));
   if (fork != open_.end() && fork->second.placement) fork->second.placement->OnScouted(order, touches);
   link_.Stir();
+}
+
+void Forks::OnFootprint(const TaskId& task, std::uint64_t size_bytes) {
+  const Fork* fork = link_.ticket()->job.tests ? nullptr : Find(task);
+  if (fork != nullptr && fork->placement) fork->placement->OnFootprint(size_bytes);
+}
+
+bool Forks::IsTooDearFor(const TaskId& task, NodeId node) const {
+  const Fork* fork = node == link_.self() ? nullptr : Find(task);
+  return fork != nullptr && fork->placement && fork->placement->IsTooDearToLend();
+}
+
+// Their attempts would go on fetching, at this node's expense.
+void Forks::RecallDearLoans() {
+  if (link_.ticket()->job.tests) return;
+  std::map<NodeId, Receipt> receipts;
+  for (const auto& [task, loan] : loans_) {
+    if (!loan.remake && !loan.worked && IsTooDearFor(task, loan.node)) receipts[loan.node].unwanted.push_back(task);
+  }
+  for (auto& [node, receipt] : receipts) {
+    for (const TaskId& task : receipt.unwanted) {
+      NoteEnd(task, loans_.extract(task).mapped(), Span::Kind::kSlow);
+      ++link_.progress().retried;
+      MarkAgain(task);
+      Requeue(task);
+    }
+    link_.Tell(node, std::move(receipt));
+  }
 }
 
 // One that dies with nothing on loan is never late, and its children would wait to be stolen.

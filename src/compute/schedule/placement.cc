@@ -39,7 +39,7 @@ Placement::Placement(Link& link, const Lineage& lineage, const std::shared_ptr<c
       lineage_(lineage),
       fork_(*fork),
       pending_(pending),
-      payoff_(link, fork->count),
+      payoff_(link, *fork),
       scouting_(link, fork, pending) {}
 
 void Placement::FollowData(const Placement& earlier, bool alike, std::uint64_t fresh_bytes) {
@@ -66,8 +66,8 @@ void Placement::FollowData(const Placement& earlier, bool alike, std::uint64_t f
   }
 }
 
-void Placement::FollowPayoff(const Placement& earlier) {
-  payoff_.Follow(earlier.payoff_, placed_.empty() ? 0 : earlier_bytes_each_ * fork_.count);
+void Placement::FollowPayoff(const Placement& earlier, std::uint64_t fresh_bytes) {
+  payoff_.Follow(earlier.payoff_, placed_.empty() ? 0 : earlier_bytes_each_ * fork_.count, fresh_bytes);
 }
 
 bool Placement::HasData() const { return BytesEach() >= kLeastBytes; }

@@ -24,7 +24,7 @@ class Placement {
   // Learns from a finished fork of the same parent. If it is `alike` it is taken for the previous round of one loop.
   // The parent has made `fresh_bytes` of blobs since its last fork.
   void FollowData(const Placement& earlier, bool alike, std::uint64_t fresh_bytes);
-  void FollowPayoff(const Placement& earlier);
+  void FollowPayoff(const Placement& earlier, std::uint64_t fresh_bytes);
   // Once it has learnt what it can from those. It also asks itself as children finish.
   void ScoutIfWorthIt();
   void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches);
@@ -46,6 +46,8 @@ class Placement {
   std::vector<NodeId> Hosts() const { return IsKeptHere() ? std::vector<NodeId>() : homes_.Nodes(); }
   // No other node is to have any, for now.
   bool IsKeptHere() const { return payoff_.IsKeptHere(); }
+  // Nor to keep those that it has.
+  bool IsTooDearToLend() const { return payoff_.IsTooDear(); }
   // Whether this node, if idle, should run a child itself that `node` has had for so long.
   bool IsQuickerHere(std::uint32_t index, Duration age) const;
 
@@ -55,6 +57,7 @@ class Placement {
   // It was lent, but found no slot in time. Its data is still there.
   void OnReturned(std::uint32_t index, NodeId node);
   void Observe(std::uint32_t index, NodeId node, const Finished& finished);
+  void OnFootprint(std::uint64_t size_bytes) { payoff_.OnFootprint(size_bytes); }
   void OnCrowdedOut(Duration slot_time) { payoff_.OnCrowdedOut(slot_time); }
   void Avoid(NodeId node);
   void KeepHere() { payoff_.KeepHere(); }

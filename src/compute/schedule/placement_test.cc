@@ -144,6 +144,51 @@ TEST(Placement, NodesThatHaveFetchedWhatAllChildrenShareAreKept) {
   EXPECT_LT(Slowdown(Loop(1, 10'000, {{Op::kFork, 10'000}, {Op::kJoin}}, child, {{Op::kMake, 1}})), 0.2);
 }
 
+// The root makes 1 GB, and each child reads all over it.
+ModelProgram TableLoop(std::uint32_t rounds, std::uint32_t width) {
+  const auto child = [](std::uint32_t, std::uint32_t) {
+    Script script;
+    for (std::uint32_t piece = 0; piece < 50; ++piece)
+      script.push_back({.kind = Op::kUseParents, .amount = 20'000, .piece = piece});
+    script.push_back({.kind = Op::kCompute, .amount = 20});
+    return script;
+  };
+  return Loop(rounds, width, {{.kind = Op::kFork, .amount = width}, {.kind = Op::kJoin}}, child,
+              {{.kind = Op::kMake, .amount = 1}});
+}
+
+TEST(Placement, ATableThatWouldArriveTooLateIsNotSent) {
+  for (const bool has_forecast : {false, true}) {
+    Simulation cluster(1, kNodes, kSlots);
+    Forecast forecast;
+    if (has_forecast) forecast.children.assign(600, {.time = 100ms});
+    const Job& job = cluster.Submit(TableLoop(1, 600), {.lead = kLead}, forecast);
+    ASSERT_TRUE(cluster.RunUntil([&] { return job.ending.has_value(); }, 1000s));
+    EXPECT_EQ(*std::get<Answer>(*job.ending).bytes, *RunSerially(job.program).bytes);
+    EXPECT_LT(MovedMegabytes(job), 200) << has_forecast;
+    EXPECT_LT(Seconds(job.ended_at), 1.05 * 600 * 0.020 / kSlots) << has_forecast;
+  }
+}
+
+TEST(Placement, ALoopOverATableIsSpreadOnceItHasGoneOnForLong) { EXPECT_LT(Slowdown(TableLoop(60, 400)), 0.7); }
+
+// Its first round is spread, since other children hold the owner's slots.
+TEST(Placement, NarrowRoundsThatAreSlowerWhenSpreadComeHome) {
+  const auto child = [](std::uint32_t round, std::uint32_t index) -> Script {
+    Script script{{.kind = Op::kUseParents, .amount = 10'000},
+                  {.kind = Op::kCompute, .amount = round == 0 ? 300U : 10U},
+                  {.kind = Op::kMake, .amount = 1000}};
+    if (round > 0)
+      script.push_back({.kind = Op::kUseSiblings, .amount = 20'000, .piece = ((round - 1) * kSlots) + index});
+    return script;
+  };
+  const Script round{{.kind = Op::kMake, .amount = 1}, {.kind = Op::kFork, .amount = kSlots}, {.kind = Op::kJoin}};
+  Simulation cluster(1, kNodes, kSlots);
+  cluster.Submit(FlatProgram(kSlots, 200), kLead);
+  cluster.RunFor(20ms);
+  EXPECT_LT(Seconds(RunToEnd(cluster, Loop(500, kSlots, round, child)).ended_at), 1.4 * 500 * 0.010);
+}
+
 TEST(Placement, RoundsThatAreSlowerWhenSpreadComeHome) {
   const auto child = [](std::uint32_t, std::uint32_t) -> Script {
     return {{Op::kUseParents, 2000}, {Op::kCompute, 2}};

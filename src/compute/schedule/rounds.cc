@@ -27,14 +27,14 @@ void Rounds::Guide(const TaskId& parent, Shape shape, std::uint64_t fresh_bytes,
     if (round.id.parent != parent) continue;
     if (round.shape == shape) {
       placement.FollowData(*round.placement, /*alike=*/true, fresh_bytes);
-      return placement.FollowPayoff(*round.placement);
+      return placement.FollowPayoff(*round.placement, fresh_bytes);
     }
     if (round.shape.count == 1 || shape.count == 1) continue;
     if (last == nullptr) last = round.placement.get();
     if (last_with_data == nullptr && round.placement->HasData()) last_with_data = round.placement.get();
   }
   if (last_with_data != nullptr) placement.FollowData(*last_with_data, /*alike=*/false, fresh_bytes);
-  if (last != nullptr) placement.FollowPayoff(*last);
+  if (last != nullptr) placement.FollowPayoff(*last, fresh_bytes);
 }
 
 }  // namespace tine::schedule

@@ -1,5 +1,5 @@
 tine_library(task
-  SOURCES address_map.cc attempt.cc attempt_blobs.cc children.cc draft_file.cc file_tables.cc evicted_marks.cc guest_memory.cc island_scan.cc
+  SOURCES address_map.cc attempt.cc attempt_blobs.cc children.cc draft_file.cc file_tables.cc evicted_marks.cc guest_memory.cc gather_scan.cc pieces.cc
           merged_blocks.cc nested_forks.cc open_pages.cc out_files.cc pager.cc pager_writes.cc
           patch_checks.cc picks.cc prefetcher.cc private_blocks.cc program_runner.cc read_ahead.cc
           read_around.cc readable_blocks.cc runaway_text.cc runner.cc staged_joins.cc superseded.cc task_memory.cc
@@ -12,7 +12,7 @@ target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint
 target_sources(tine_task PRIVATE checkpoint_series.cc checkpoint_thinning.cc series_keeper.cc task_position.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task
-  SOURCES children_test.cc draft_file_test.cc file_tables_test.cc island_scan_test.cc open_pages_test.cc read_ahead_test.cc
+  SOURCES children_test.cc draft_file_test.cc file_tables_test.cc gather_scan_test.cc open_pages_test.cc read_ahead_test.cc
           merged_blocks_test.cc read_around_test.cc readable_blocks_test.cc patch_checks_test.cc superseded_test.cc
           kept_slabs_test.cc pager_test.cc private_blocks_test.cc
   LINKS tine_specimen)

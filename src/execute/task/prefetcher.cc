@@ -10,8 +10,10 @@ using Kind = AddressMap::Kind;
 constexpr std::uint64_t kMostBytesAhead = 64 << 20;
 // It must reach over what several nodes made, since one link is slower than a node.
 constexpr std::uint64_t kMostBytesAheadOfRoot = 512 << 20;
+// Likewise; and the tasks that gather on a node mostly want the same blocks.
+constexpr std::uint64_t kMostBytesAheadOfGathering = 768 << 20;
 constexpr std::uint32_t kFewestBlocksForLeaves = 32;
-constexpr std::size_t kMostAwaitingRecipes = 256;
+constexpr std::size_t kMostAwaitingRecipes = 4096;
 constexpr BlockIndex kLastBlock = BlockOf(abi::kMemoryLimit - 1);
 
 std::uint32_t MostBlocksAhead(std::uint64_t window_bytes) {
@@ -31,7 +33,8 @@ Prefetcher::Prefetcher(Window& window, AttemptBlobs& blobs, const AddressMap& ma
       loops_(loop_ends, [&window](BlockIndex block) { return window.IsMapped(block); }),
       up_(MostBlocksAhead(window_bytes)),
       down_(MostBlocksAhead(window_bytes)),
-      islands_(MostBlocksAhead(window_bytes)),
+      gathering_(*this, std::min(node_bytes / 16, kMostBytesAheadOfGathering) / kBlockBytes,
+                 node_bytes / 4 * 3 / kBlockBytes),
       around_(node_bytes / 4 * 3) {}
 
 void Prefetcher::Begin(const Workspace& workspace, std::size_t depth) {
@@ -43,7 +46,7 @@ void Prefetcher::Begin(const Workspace& workspace, std::size_t depth) {
   const auto most_alone = depth == 0 && has_peers_ ? std::optional(most_blocks_for_root_) : std::nullopt;
   up_.SetAlone(most_alone);
   down_.SetAlone(most_alone);
-  islands_.Forget();
+  gathering_.BeginTask(siblings);
   around_.BeginTask(siblings);
   wanted_.clear();
   awaiting_recipes_.clear();
@@ -53,7 +56,7 @@ void Prefetcher::Forget() {
   loops_.EndScans();
   up_.Forget();
   down_.Forget();
-  islands_.Forget();
+  gathering_.Forget();
   around_.Forget();
   awaiting_recipes_.clear();
 }
@@ -79,7 +82,7 @@ Result<> Prefetcher::FollowScanUp(BlockIndex block, std::uint32_t run, std::opti
 
 Result<> Prefetcher::FollowOtherWays(BlockIndex block, std::uint32_t run, std::optional<BlockIndex> last,
                                      bool is_miss) {
-  for (const BlockIndex awaiting : std::exchange(awaiting_recipes_, {})) TRY(Want(awaiting));
+  TRY(WantAwaitedRecipes());
 
   std::uint32_t run_above = 0;
   while (run == 0 && run_above < kFewestBlocksForLeaves && window_.IsMapped(block + (run_above + 1))) ++run_above;
@@ -88,13 +91,29 @@ Result<> Prefetcher::FollowOtherWays(BlockIndex block, std::uint32_t run, std::o
                                         last ? std::optional(Mirror(std::min(*last, block))) : std::nullopt);
   for (BlockIndex next = mirrored.begin; next < std::min(mirrored.end, kLastBlock); ++next) TRY(Want(Mirror(next)));
 
+  const bool is_lone = run == 0 && run_above == 0;
   if (map_.KindOf(block, depth_) == Kind::kWorkspace) {
-    for (const Blocks island : TRY(islands_.OnFault(block, is_miss, *this))) TRY(Want(island));
+    for (const Blocks blocks : TRY(gathering_.OnFault({block, is_miss, is_lone}))) TRY(Want(blocks));
+    if (gathering_.is_in_order()) return {};
   }
 
-  if (is_miss && run == 0 && run_above == 0) around_.OnLoneMiss(block);
+  if (is_miss && is_lone) around_.OnLoneMiss(block);
   if (!is_miss || !around_.IsInTable(block)) return {};
   return Want(around_.OnMissInTable(block));
+}
+
+// They come roughly in order. One that is still missing goes to the back.
+Result<> Prefetcher::WantAwaitedRecipes() {
+  constexpr int kMostStillMissing = 32;
+  int missing = 0;
+  for (std::size_t left = awaiting_recipes_.size(); left > 0 && missing < kMostStillMissing; --left) {
+    const BlockIndex block = awaiting_recipes_.front();
+    awaiting_recipes_.pop_front();
+    const std::size_t count = awaiting_recipes_.size();
+    TRY(Want(block));
+    missing += awaiting_recipes_.size() > count ? 1 : 0;
+  }
+  return {};
 }
 
 Result<> Prefetcher::Want(Blocks blocks) {
@@ -126,8 +145,14 @@ void Prefetcher::AskForWanted() {
   wanted_.clear();
 }
 
-Result<bool> Prefetcher::IsInUse(BlockIndex block) {
-  return map_.KindOf(block, depth_) == Kind::kWorkspace && TRY(workspace_->LeafOf(block)) != Leaf();
+Result<Pieces::Memory::Use> Prefetcher::UseOf(BlockIndex block) {
+  if (map_.KindOf(block, depth_) != Kind::kWorkspace) return Use();
+  const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
+  if (!leaf || leaf->is_zero() || leaf->is_recipe || leaf->ref.origin.empty() ||
+      leaf->ref.origin.Contains(blobs_.task())) {
+    return Use{.is_in_use = leaf != Leaf()};
+  }
+  return Use{.is_in_use = true, .maker = leaf->ref.origin.number()};
 }
 
 Result<std::optional<BlockIndex>> Prefetcher::NextInUse(BlockIndex block) { return workspace_->NextInUse(block); }

@@ -3,15 +3,15 @@
 #include "data/workspace/workspace.h"
 #include "execute/task/address_map.h"
 #include "execute/task/attempt_blobs.h"
-#include "execute/task/island_scan.h"
+#include "execute/task/gather_scan.h"
 #include "execute/task/loop_ends.h"
 #include "execute/task/read_around.h"
 
 namespace tine {
 
 // Sees a task's faults, and asks other nodes for the blobs that it is likely to want next. These are only hints.
-// ReadAhead, IslandScan and ReadAround each know one way of going through memory. See journal/read-ahead.md.
-class Prefetcher final : private IslandScan::Memory {
+// ReadAhead, GatherScan and ReadAround each know one way of going through memory. See journal/read-ahead.md.
+class Prefetcher final : private Pieces::Memory {
  public:
   // What the Pager knows.
   class Window {
@@ -42,9 +42,10 @@ class Prefetcher final : private IslandScan::Memory {
   // Adds to `wanted_` what these are made of.
   Result<> Want(Blocks blocks);
   Result<> Want(BlockIndex block);
+  Result<> WantAwaitedRecipes();
   void AskForWanted();
 
-  Result<bool> IsInUse(BlockIndex block) override;
+  Result<Use> UseOf(BlockIndex block) override;
   Result<std::optional<BlockIndex>> NextInUse(BlockIndex block) override;
 
   Window& window_;
@@ -54,14 +55,14 @@ class Prefetcher final : private IslandScan::Memory {
   LoopWatch loops_;
   ReadAhead up_;
   ReadAhead down_;  // It sees the blocks in a mirror.
-  IslandScan islands_;
+  GatherScan gathering_;
   ReadAround around_;
 
   const Workspace* workspace_ = nullptr;
   std::size_t depth_ = 0;
   bool has_peers_ = false;
   std::vector<Ref> wanted_;
-  std::vector<BlockIndex> awaiting_recipes_;  // Their ingredients can be asked for once those are here.
+  std::deque<BlockIndex> awaiting_recipes_;  // Their ingredients can be asked for once those are here.
 };
 
 }  // namespace tine

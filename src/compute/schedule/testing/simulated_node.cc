@@ -235,10 +235,18 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Use& use) {
     job.moved_bytes[attempt.id.task] += use.size_bytes;
   }
   const Duration wait = std::max(here->second - world_.now(), Duration());
-  if (use.origin == attempt.id.task.Parent()) attempt.data.parent = use.origin;
+  if (use.origin == attempt.id.task.Parent()) {
+    attempt.data.parent = use.origin;
+    attempt.scanned_bytes += use.size_bytes;
+  }
   attempt.data.bytes += use.size_bytes;
   attempt.data.waited += wait;
   ContinueAfter(wait, attempt.id.serial);
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Guess& guess) {
+  ContinueAfter({}, attempt.id.serial);
+  Tell([&](Scheduler& scheduler) { scheduler.Prefetch(attempt.id.run, guess.refs); });
 }
 
 // Every second, as SiteReader does.
