@@ -53,11 +53,9 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
                                    << std::min((now - *backlog_since_) / kWidening, kMostWidenings);
   // Even an idle node is little help unless it will work for longer than it fetches.
   Duration time_alone = work > 0s ? work / link_.options().slots : now - *backlog_since_;
-  // A loop is likely to go on for as long as it has. A table that one node can afford spreads to all as a tree.
-  const bool has_table = !link_.ticket()->job.tests && fetch_time > kDearFetch;
-  if (has_table) time_alone += link_.progress().task_cpu / link_.options().slots;
-  const bool helps_all = fetch_time <= kSandboxWarmUp || (has_table && time_alone > fetch_time);
-  const std::uint64_t helpful = helps_all ? UINT64_MAX : time_alone / fetch_time;
+  // A loop is likely to go on for as long as it has.
+  if (!link_.ticket()->job.tests) time_alone = std::max(time_alone, link_.progress().task_cpu / link_.options().slots);
+  const std::uint64_t helpful = fetch_time > kSandboxWarmUp ? time_alone / fetch_time : UINT64_MAX;
   const std::uint64_t most = std::min<std::uint64_t>(working + unanswered, link_.peers().live().size());
   const std::uint64_t wanted = std::min({most, helpful, CountPaidFor(warm_up)});
   // The queue offers it to any node, so it is only for a run that has a use for all that it would invite.
