@@ -12,11 +12,25 @@ constexpr int kAsksThatShowNeed = 60;
 constexpr std::uint32_t kSiblingsAtOnce = 1024;
 constexpr std::uint32_t kAskedBeforeTellingAll = 4;
 
+// A parent's node often has copies of what its children made. If it answered guesses with those, readers would never
+// learn of the holders, and would all draw on its one link.
+bool IsBetterAskedOfHolder(const Link& link, const Lineage& lineage, const Want& want) {
+  const TaskId& origin = want.ref.origin;
+  if (!want.guess || want.as_peer || want.failed || origin.empty() || origin.is_root()) return false;
+  const std::optional<Lineage::Done> done = origin.Parent() == want.via ? lineage.FindDone(origin) : std::nullopt;
+  if (!done || done->record->is_restored) return false;
+  const NodeId holder = done->record->holder;
+  return std::ranges::binary_search(link.peers().live(), holder) && !link.peers().IsSuspect(holder);
+}
+
 }  // namespace
 
 void Directory::OnWant(NodeId from, const Want& want) {
   const Ref& ref = want.ref;
   if (link_.options().has_blob(link_.run(), ref.hash)) {
+    if (from != link_.self() && IsBetterAskedOfHolder(link_, tasks_.lineage(), want)) {
+      return link_.Tell(from, AnswerForChild(from, want));
+    }
     return from == link_.self() ? OnStored(ref.hash) : spread_.Give(from, want);
   }
   if (want.as_peer || ref.origin.empty()) {

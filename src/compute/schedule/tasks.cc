@@ -514,7 +514,8 @@ bool Tasks::Throttled() const {
   const std::size_t ancestors =
       forks_.DeepestPending().value_or(0) * std::min<std::size_t>(options.slots, kMostDeepChains);
   return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts + ancestors ||
-         claims_.AreTooManyFetching(fetches_.AreLinksFull()) || forks_.ready_bytes() > options.result_bytes;
+         claims_.AreTooManyFetching(fetches_.AreLinksFull()) || forks_.ready_bytes() > options.result_bytes ||
+         !stand_ins_.under_way().empty();
 }
 
 bool Tasks::IsExpected(const TaskId& task) const {
