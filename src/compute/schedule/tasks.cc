@@ -624,7 +624,8 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
       task,     claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending),
       cost.wall};
   finished.data = cost.data;
-  claims_.ObserveTime(*claim.family, cost.wall, cost.faults < kFaultsOfHeavyTask ? cost.data.waited : Duration());
+  const Duration waited = cost.faults < kFaultsOfHeavyTask ? cost.data.waited : Duration();
+  if (!claim.remake) claims_.ObserveTime(*claim.family, cost.wall, waited);
   if (const Answer* made = std::get_if<Answer>(&finished.ending)) {
     stand_ins_.Observe(*claim.family, cost, /*is_plain=*/claim.forked == 0 && !made->needs_heap);
   }
