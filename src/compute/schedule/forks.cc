@@ -110,6 +110,7 @@ void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
   }
   fork.placement = std::make_unique<Placement>(link_, lineage_, fork.family->spec, fork.pending);
   rounds_.Guide(id.parent, {fork.count, fork.rank}, fresh_bytes, *fork.placement);
+  if (id.parent.is_root() && fork.placement->IsKeptHere()) ++rounds_kept_here_;
   fork.placement->ScoutIfWorthIt();
   fork.pace.Expect(fork.placement->each());
 }
@@ -396,6 +397,7 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
   racing_until_.erase(task);
+  if (from != link_.self()) rounds_kept_here_ = 0;
   fork->pace.Observe(from, finished.took, finished.data.waited, fork->order.LengthRatio(fork->IndexOf(task)));
   fork->order.OnFinished(fork->IndexOf(task), finished.took);
   if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
@@ -532,7 +534,7 @@ bool Forks::IsQuickerHere(const TaskId& task, const Loan& loan) const {
   const Fork* fork = Find(task);
   if (fork == nullptr || !fork->placement || !fork->pending.empty()) return false;
   return !loan.remake && loan.node != link_.self() &&
-         fork->placement->IsQuickerHere(fork->IndexOf(task), link_.now() - loan.lent);
+         fork->placement->IsQuickerHere(fork->IndexOf(task), link_.now() - loan.lent, loan.worked.value_or(0s));
 }
 
 void Forks::UpdateBacklog(const Fork& fork) {

@@ -178,6 +178,8 @@ class Forks {
   // Whether there is room for the results of more children than are ready or lent already.
   bool MayLendToOthers() const;
   std::uint64_t ready_bytes() const { return ready_bytes_; }
+  // Of the root's, since a task last ended on another node.
+  std::uint64_t rounds_kept_here() const { return rounds_kept_here_; }
 
  private:
   struct Fork {
@@ -272,6 +274,7 @@ class Forks {
   std::map<NodeId, LastPull> pulls_;
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;
+  std::uint64_t rounds_kept_here_ = 0;
   Time next_sweep_{};
   Remainder remainder_;
   double seconds_at_present_rate_ = 0;  // For all of that, if some is pending.

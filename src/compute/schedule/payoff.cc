@@ -49,7 +49,7 @@ void Payoff::Follow(const Payoff& earlier, std::uint64_t data_bytes, std::uint64
     losses_ = std::min(losses_ + 1, kMostLosses);
   }
   // A round that takes much longer than the last is another matter, or lacks slots here.
-  if (keep_for_ > 0s) kept_until_ = opened_ + 2 * std::max(alone, std::min(took, 2 * alone)) + kLeastDebt;
+  if (keep_for_ > 0s) kept_until_ = opened_ + (2 << losses_) * std::max(alone, std::min(took, 2 * alone)) + kLeastDebt;
 }
 
 void Payoff::Observe(NodeId node, Duration worked, Duration waited) {
@@ -73,9 +73,10 @@ void Payoff::OnAllFinished() {
   workers_.clear();
 }
 
+bool Payoff::HasDataHere() const { return waited_here_ * kWorkPerWaitOfHolder <= work_ - work_elsewhere_; }
+
 bool Payoff::IsTooDear() const {
-  if (TimeToMove(table_.size_bytes) < kLeastDearTable || finished_here_ == 0) return false;
-  if (waited_here_ * kWorkPerWaitOfHolder > work_ - work_elsewhere_) return false;
+  if (TimeToMove(table_.size_bytes) < kLeastDearTable || finished_here_ == 0 || !HasDataHere()) return false;
   const Duration sending = SendingTime();
   if (sending < kTrialOfSending || work_elsewhere_ > sending) return false;
   const auto copies = std::clamp<std::int64_t>(std::ssize(link_.peers().live()), 1, kCopiesSent);

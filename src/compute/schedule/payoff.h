@@ -39,6 +39,8 @@ class Payoff {
   bool IsKeptHere() const { return link_.now() < kept_until_ || IsTooDear(); }
   // No other node could have the children's data in time to be of use.
   bool IsTooDear() const;
+  // The children that have run here have hardly waited.
+  bool HasDataHere() const;
   // Its children still wait for longer than they work, though it has had time to fetch what they all share.
   bool IsStarved(NodeId node) const;
   // And the owner can no longer afford to feed it.

@@ -21,6 +21,9 @@ constexpr Duration kDearestGuessedMove = 50ms;
 // A loan this old is no longer queued on its node.
 constexpr Duration kLongestLoan = 100ms;
 constexpr int kSlowLoanFactor = 4;
+// A child that misses one block after another keeps its owner's link hardly busy at all.
+constexpr int kAgePerTrickle = 200;
+constexpr Duration kLeastTrickle = 20ms;
 
 // On a node that is alone, data must only be merged and mapped again.
 constexpr int kMovesPerMapping = 10;
@@ -218,10 +221,12 @@ void Placement::OnAllFinished() {
   orphans_.clear();
 }
 
-bool Placement::IsQuickerHere(std::uint32_t index, Duration age) const {
+bool Placement::IsQuickerHere(std::uint32_t index, Duration age, Duration worked) const {
   const bool has_its_data = icl::contains(placed_, index) && !icl::contains(stolen_, index);
-  return !has_its_data && took_here_ > 0s && age > kLongestLoan + kSlowLoanFactor * took_here_ &&
-         payoff_.HasBeenSending(age / kSlowLoanFactor);
+  if (has_its_data || took_here_ == 0s || age <= kLongestLoan + kSlowLoanFactor * took_here_) return false;
+  const bool may_be_chasing = !link_.ticket()->job.tests && worked < age / kSlowLoanFactor && payoff_.HasDataHere();
+  return payoff_.HasBeenSending(may_be_chasing ? std::clamp(age / kAgePerTrickle, kLeastTrickle, age)
+                                               : age / kSlowLoanFactor);
 }
 
 void Placement::OnReturned(std::uint32_t index, NodeId node) {

@@ -48,8 +48,8 @@ class Placement {
   bool IsKeptHere() const { return payoff_.IsKeptHere(); }
   // Nor to keep those that it has.
   bool IsTooDearToLend() const { return payoff_.IsTooDear(); }
-  // Whether this node, if idle, should run a child itself that `node` has had for so long.
-  bool IsQuickerHere(std::uint32_t index, Duration age) const;
+  // Whether this node, if idle, should run a child itself that another has had for so long.
+  bool IsQuickerHere(std::uint32_t index, Duration age, Duration worked) const;
 
   // These are for when the child has been taken out of `pending`, and for when the last has ended.
   void OnGone(std::uint32_t index);

@@ -133,6 +133,8 @@ class Scheduler {
   std::vector<NodeId> BeginRetiring(RunId run);
   // Whether this is the node that is asked for the task's blobs.
   bool IsHolder(RunId run, const TaskId& origin) const;
+  // Whether this node leads the run, and has kept many of its rounds in a row to itself.
+  bool RunsAlone(RunId run) const;
 
   // Null if the run is not known here.
   std::shared_ptr<const RunTicket> ticket(RunId run) const;
