@@ -120,7 +120,8 @@ bool GatherScan::NoteMiss(Walk& walk, BlockIndex block) {
   for (std::size_t column = offset * before.size() / size; column < end; ++column) {
     (habit.missed[column] ? habit.missed_again : habit.missed).set(column);
   }
-  const bool reads_all = ++walk.misses_in_last > std::bit_width(size) + kMissesBeyondSearch &&
+  ++walk.misses_in_last;
+  const bool reads_all = walk.misses_in_last > std::bit_width(size) + kMissesBeyondSearch &&
                          walk.misses_in_last * kBlocksPerMissOfWholePiece >= size;
   if (reads_all) habit.missed_again.set();
   return habit.missed_again != before;
