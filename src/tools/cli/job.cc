@@ -14,6 +14,7 @@
 #include "execute/program/program.h"
 #include "execute/task/plusargs.h"
 #include "net/deadline.h"
+#include "runs/run/cancellations.h"
 #include "runs/run/log_by_name.h"
 #include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
@@ -103,8 +104,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto live_files = TRY(ParseLiveFiles(flags.live));
   std::optional<ListFile> list;
   if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
-  // It brings this release's kernel.
-  if (list && list->HasCommands()) TRY(saved_runs.CheckHasLevel(kLevelOfFindings, "a list with commands or steps"));
+  if (list && list->HasCommands()) TRY(saved_runs.CheckHasLevel(kLevelOfCommands, "a list with commands or steps"));
   if (flags.most_failures > 0) TRY(saved_runs.CheckHasLevel(kLevelOfCommands, "--max-failures"));
   Job job;
   std::error_code ignored;
@@ -131,7 +131,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     spec.timeout = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(*flags.timeout_seconds));
   }
 
-  TRY(job.AddProgram(flags, list));
+  TRY(job.AddProgram(flags, list, saved_runs));
   if (flags.input_log) {
     // Its live files are in the log, and may be long gone.
     TRY(job.TakeLogFrom(saved_runs, *flags.input_log));
@@ -208,7 +208,7 @@ Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
 
 void Job::CheckPrivacy(const fs::path& path, Use use) {
   if (private_file_ || path.native().starts_with(SupportFile("").native())) return;
-  struct stat status {};
+  struct stat status{};
   const bool is_there = stat(path.c_str(), &status) == 0;
   // A packed folder has no name. A live file may be made or filled later.
   if (use != Use::kLive && (!is_there || !S_ISREG(status.st_mode) || status.st_nlink == 0 || status.st_size == 0))
@@ -221,15 +221,20 @@ void Job::CheckPrivacy(const fs::path& path, Use use) {
   }
 }
 
-Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
+Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list, RunService& service) {
   const bool is_named = !flags.program.empty();
   if (!is_named && !list) return Fail(ErrorKind::kBadInput, "name a PROGRAM, or give --tests a list of commands");
   if (list) TRY(CheckFitsCommandLine(*list, is_named, !spec_.job.arguments.empty()));
-  const fs::path path = is_named ? flags.program : EmptyBenchPath();
+  const Result<> has_level =
+      list && list->HasCommands() ? service.CheckHasLevel(kLevelOfFindings, "a bench of this release's") : Result<>();
+  if (!has_level && has_level.error().kind != ErrorKind::kBadInput) return has_level;
+  // The kernel does only what its node asks for, so it serves the rules of the level before too.
+  const fs::path path = is_named ? flags.program : has_level ? EmptyBenchPath() : SupportFile("empty-bench-15");
   TRY(CheckCouldBeProgram(path));
   spec_.job.program = TRY(AddFile(path));
   const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(user_files_, spec_.job.program).ReadAll()));
   if (descriptor) rules_version_ = descriptor->rules_version;
+  if (rules_version_ >= kRulesOfFindings) TRY(has_level);
   return CheckProgram(path, descriptor, flags, list);
 }
 
@@ -277,9 +282,12 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   TRY(AddTestList(list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);
   if (!given_logs_list_) return {};
-  auto& [log, source] = other_files_.front();
-  spec_.given_log = log = TRY(MatchLogByName(log, *given_logs_list_, list, *source, *blobs));
-  source = blobs;
+  const auto [log, source] = other_files_.front();
+  spec_.given_log = TRY(MatchLogByName(log, *given_logs_list_, list, *source, *blobs));
+  other_files_.front() = {*spec_.given_log, blobs};
+  for (const FileRef& left : TRY(AddFilesOfCancelled(*blobs, *spec_.given_log, spec_.job))) {
+    other_files_.emplace_back(left, source);
+  }
   return {};
 }
 
