@@ -1,4 +1,4 @@
-"""Shuffles and skewed tables have the answer that one node gives, though makers run again in place of being fetched."""
+"""Shuffles and skewed tables have the answer that one node gives, whatever is fetched ahead or taken back."""
 
 import os
 import signal

@@ -18,5 +18,3 @@ target_sources(schedule_test PRIVATE job_queue_test.cc scouting_test.cc subtrees
 target_sources(tine_schedule PRIVATE cancelled_tests.cc)
 target_sources(tine_schedule PRIVATE searches.cc sources.cc)
 target_sources(schedule_test PRIVATE slow_holders_test.cc)
-target_sources(tine_schedule PRIVATE stand_ins.cc tasks_stand_ins.cc)
-target_sources(schedule_test PRIVATE stand_ins_test.cc)

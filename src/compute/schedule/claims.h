@@ -111,7 +111,6 @@ class Claims {
   std::size_t started() const { return claims_.size() - queued_.size() - lined_up_ - deferred_; }
   // Whether so many attempts wait for blobs that no more should be started beside them.
   bool AreTooManyFetching(bool are_links_full) const;
-  bool IsAnyFetching() const { return fetching_ > 0; }
   bool lined_up() const { return lined_up_ > 0; }
   bool extra_running() const { return extra_running_ > 0; }
 

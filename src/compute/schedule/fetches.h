@@ -30,9 +30,8 @@ class Fetches {
   void Guess(std::span<const Ref> refs);
   // A guess that does not wait its turn.
   void Try(const Ref& ref);
-  // Of those that wait their turn.
-  std::optional<TaskId> WithdrawLastGuesses(const Sources::Suits& suits) { return sources_.WithdrawLast(suits); }
-  void WithdrawAllGuesses() { sources_.WithdrawAll(); }
+  // Those that wait their turn.
+  void DropGuesses() { sources_.DropGuesses(); }
   bool Fetching(const Hash& hash) const;
 
   void Learn(const Location& location) { known_[location.task] = {location}; }

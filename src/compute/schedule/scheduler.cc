@@ -238,7 +238,7 @@ bool Scheduler::IsHolder(RunId run, const TaskId& origin) const {
   if (known == nullptr || origin.empty()) return false;
   if (origin.is_root()) return known->leading();
   const std::optional<Lineage::Done> done = known->tasks().lineage().FindDone(origin);
-  return (done && done->record->holder == node_.options.self) || known->tasks().stand_ins().HasRun(origin);
+  return done && done->record->holder == node_.options.self;
 }
 
 void Scheduler::Abort(RunId run, std::string reason, ErrorCode code) {

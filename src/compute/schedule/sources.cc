@@ -48,27 +48,7 @@ std::optional<Sources::Guess> Sources::TakeGuess() {
   return guess;
 }
 
-std::optional<TaskId> Sources::WithdrawLast(const Suits& suits) {
-  constexpr std::ptrdiff_t kMostPassedOver = 256;
-  constexpr std::size_t kShortestQueue = 96;  // Any other will soon have been sent.
-  if (queued_.size() < kShortestQueue) return std::nullopt;
-  const auto length = [](const auto& entry) { return entry.second.guesses.size(); };
-  std::deque<Ref>& guesses = std::ranges::max_element(sources_, {}, length)->second.guesses;
-  if (guesses.size() < kShortestQueue / 2) return std::nullopt;
-  for (auto last = guesses.rbegin(); last != guesses.rend() && last - guesses.rbegin() < kMostPassedOver;) {
-    TaskId origin = last->origin;
-    const auto first = std::find_if(last, guesses.rend(), [&](const Ref& ref) { return ref.origin != origin; });
-    if (suits(origin, first - last)) {
-      for (const Ref& ref : std::ranges::subrange(last, first)) queued_.erase(ref.hash);
-      guesses.erase(first.base(), last.base());
-      return origin;
-    }
-    last = first;
-  }
-  return std::nullopt;
-}
-
-void Sources::WithdrawAll() {
+void Sources::DropGuesses() {
   for (Source& source : sources_ | std::views::values) source.guesses.clear();
   queued_.clear();
 }

@@ -24,11 +24,7 @@ class Sources {
   void Queue(NodeId node, Ref guess);
   // The next that there is room for. They come in bursts, which cost a holder little more than a single Want does.
   std::optional<Guess> TakeGuess();
-  // Takes out the guesses of one origin that `suits`, given how many there are in a row, from near the far end of the
-  // longest queue.
-  using Suits = std::function<bool(const TaskId& origin, std::size_t count)>;
-  std::optional<TaskId> WithdrawLast(const Suits& suits);
-  void WithdrawAll();
+  void DropGuesses();
   bool HasRoom(NodeId node) const;
   std::size_t queued() const { return queued_.size(); }
   std::size_t asked() const { return asked_; }

@@ -148,7 +148,6 @@ void Tasks::SetFetching(const AttemptId& id, bool fetching, bool from_client) {
   claim->awaits_client = from_client;
   claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
   if (claim->remake && fetching) LimitWaitingRemakes();
-  if (fetching) StartStandIns();
 }
 
 void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
@@ -159,14 +158,9 @@ void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
     offers_.DeclineForNow();
   }
   const Error* error = claims_.Find(id)->remake ? std::get_if<Error>(&ending) : nullptr;
-  if (error && stand_ins_.under_way().contains(id.task)) {
-    stand_ins_.GiveUp(id.task);
-    return Drop(id.task);
-  }
   const auto no_room = error && error->code == ErrorCode::kCannotSpill ? std::optional(*error) : std::nullopt;
   Conclude(id.task, std::move(ending), cost);
   if (no_room && link_.lead() != link_.self()) FailReaders(*no_room);
-  StartStandIns();
 }
 
 void Tasks::FailReaders(const Error& error) {
@@ -215,7 +209,7 @@ void Tasks::On(NodeId from, const Receipt& receipt) {
   for (const TaskId& task : receipt.unwanted) {
     if (owed(task)) Stop(task);
   }
-  if (!receipt.unwanted.empty() && claims_.all().empty()) fetches_.WithdrawAllGuesses();
+  if (!receipt.unwanted.empty() && claims_.all().empty()) fetches_.DropGuesses();
   for (const TaskId& task : receipt.critical) {
     if (owed(task)) claims_.MarkCritical(task);
   }
@@ -409,8 +403,6 @@ void Tasks::Tick() {
   ConfirmAdopted();
   NoteOwnWork();
   StartCancelled();
-  StopLateStandIns();
-  StartStandIns();
   for (const TaskId& task : recalls_.Tick()) EndRecall(task);
   if (link_.ticket()->has_checkpoints() && forks_.IsOpen(TaskId::Root())) recalls_.AskLatecomers();
   checkpoints_.Tick([&](const TaskId& task) { return IsExpected(task); });
@@ -514,8 +506,7 @@ bool Tasks::Throttled() const {
   const std::size_t ancestors =
       forks_.DeepestPending().value_or(0) * std::min<std::size_t>(options.slots, kMostDeepChains);
   return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts + ancestors ||
-         claims_.AreTooManyFetching(fetches_.AreLinksFull()) || forks_.ready_bytes() > options.result_bytes ||
-         !stand_ins_.under_way().empty();
+         claims_.AreTooManyFetching(fetches_.AreLinksFull()) || forks_.ready_bytes() > options.result_bytes;
 }
 
 bool Tasks::IsExpected(const TaskId& task) const {
@@ -594,7 +585,6 @@ void Tasks::Return(const TaskId& task) {
 bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake) {
   const TaskId task = family.ChildId(child.index);
   if (Claim* claim = claims_.Find(task)) {
-    stand_ins_.Forget(task);
     // One with other grants is of no use, but it must end before the remake can begin.
     if (remake) claims_.MarkCritical(task);
     // One attempt serves both owners: this node hears of every result anyway, and another would time out and ask again.
@@ -626,30 +616,26 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
   finished.data = cost.data;
   const Duration waited = cost.faults < kFaultsOfHeavyTask ? cost.data.waited : Duration();
   if (!claim.remake) claims_.ObserveTime(*claim.family, cost.wall, waited);
-  if (const Answer* made = std::get_if<Answer>(&finished.ending)) {
-    stand_ins_.Observe(*claim.family, cost, /*is_plain=*/claim.forked == 0 && !made->needs_heap);
-  }
   spares_.OnFinished(finished, cost);
   const Answer* answer = std::get_if<Answer>(&finished.ending);
   if (answer != nullptr && !answer->needs_heap && copies_.StateOf(task) != CheckpointCopies::State::kNotTaken) {
     link_.Emit(RemoveCheckpoint{link_.run(), task, Duration::max()});
   }
-  const bool is_stand_in = stand_ins_.under_way().contains(task);
   Drop(task);
-  Accept(link_.self(), finished, is_stand_in);
+  Accept(link_.self(), finished);
   if (claim.remake) fetches_.RetryWaiting(task);
   if (claim.owner == link_.self()) return;
   reports_.Add(claim.owner, std::move(finished));
   if (claims_.NextQueued() == nullptr) reports_.Flush(claim.owner);
 }
 
-void Tasks::Accept(NodeId from, const Finished& finished, bool is_stand_in) {
+void Tasks::Accept(NodeId from, const Finished& finished) {
   const TaskId& task = finished.task;
   link_.node().task_changed = link_.now();
   if (std::holds_alternative<Answer>(finished.ending)) {
     const Forks::Loan* loan = forks_.FindLoan(task);
     const bool asked = loan != nullptr && loan->node == from;
-    if (!lineage_.Note(finished, from, /*preferred=*/asked || (from == link_.self() && !is_stand_in))) return;
+    if (!lineage_.Note(finished, from, /*preferred=*/asked || from == link_.self())) return;
   } else {
     checkpoints_.OnFailure(task, std::get<Error>(finished.ending));
   }
@@ -685,7 +671,6 @@ void Tasks::Drop(const TaskId& task) {
   const bool remake = claims_.Find(task)->remake;
   claims_.Remove(task);
   backed_up_.erase(task);
-  stand_ins_.Forget(task);
   adopted_.erase(task);
   copies_.OnAttemptEnded(task);
   if (forked) CloseForks(task, 0, UINT32_MAX);

@@ -9,7 +9,6 @@
 #include "compute/schedule/recalls.h"
 #include "compute/schedule/reports.h"
 #include "compute/schedule/spares.h"
-#include "compute/schedule/stand_ins.h"
 
 namespace tine::schedule {
 
@@ -150,7 +149,6 @@ class Tasks {
   bool invited_urgently() const { return offers_.urgent(); }
 
   const Lineage& lineage() const { return lineage_; }
-  const StandIns& stand_ins() const { return stand_ins_; }
   const Forks& forks() const { return forks_; }
   const Claim* FindClaim(const TaskId& task) const;
   // Whether an attempt that is under way here has got as far as forking this child.
@@ -171,8 +169,6 @@ class Tasks {
   void ConfirmAdopted();
   void NoteOwnWork();
   void StartCancelled();
-  void StartStandIns();
-  void StopLateStandIns();
 
   // These two return the fork of what they started, or null if it was under way already.
   const Lineage::Family* StartHere(const TaskId& task, Seat seat);
@@ -185,8 +181,7 @@ class Tasks {
   void Conclude(const TaskId& task, Ending ending, const Cost& cost);
   // Lost data is made again on the node that asks for it. If that has no room, those that wait for data must move.
   void FailReaders(const Error& error);
-  // Others go on asking a task's first holder, whatever has stood in for it here.
-  void Accept(NodeId from, const Finished& finished, bool is_stand_in = false);
+  void Accept(NodeId from, const Finished& finished);
   void WakeIfReady(const TaskId& parent, bool in_bulk);
   void Stop(const TaskId& task);
   void Drop(const TaskId& task);
@@ -223,7 +218,6 @@ class Tasks {
   Reports reports_{link_, claims_};
   Recalls recalls_{link_};
   Spares spares_{link_, lineage_};
-  StandIns stand_ins_{link_};
   CheckpointCopies copies_{link_};
   CheckpointIndex checkpoints_{link_, forks_};
   Recruiter recruiter_{link_};

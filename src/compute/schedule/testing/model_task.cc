@@ -144,7 +144,6 @@ void ModelTask::Deliver(Duration time) {
 
 std::optional<ModelTask::Request> ModelTask::Step(const Op& op, BlobMap& blobs) {
   if (op.kind == Op::kJoin) return StepJoin();
-  if (op.kind == Op::kGather) return StepGather(blobs);
   if (op.kind == Op::kReadClock) return ClockReading{spec_.id(), clock_readings_};
   if (op.kind == Op::kReadSaved) return Read({HashBytes(SavedBlob(op.amount))}, blobs);
   if (op.kind == Op::kReadLatest && !state_.blobs.empty()) return Read(state_.blobs.back(), blobs);
@@ -185,21 +184,6 @@ std::optional<ModelTask::Request> ModelTask::Step(const Op& op, BlobMap& blobs) 
     default:
       break;
   }
-  return std::nullopt;
-}
-
-std::optional<ModelTask::Request> ModelTask::StepGather(const BlobMap& blobs) {
-  if (!gathered_) {
-    gathered_ = 0;
-    return Guess{state_.blobs};
-  }
-  for (; *gathered_ < state_.blobs.size(); ++*gathered_) {
-    const Ref& ref = state_.blobs[*gathered_];
-    if (!blobs.contains(ref.hash)) return ref;
-    Mix(blobs.at(ref.hash).size());
-  }
-  gathered_.reset();
-  ++next_op_;
   return std::nullopt;
 }
 

@@ -22,7 +22,6 @@ struct Op {
     kAbandon,     // Likewise.
     kRead,        // One of the blobs that it has inherited, made or joined.
     kReadLatest,  // The last of those.
-    kGather,      // All of them, which it first asks for.
     kReadSaved,
     kScan,  // Reads `amount` MB of its snapshot, which takes time on a node that has yet to fetch them.
     kWrite,
@@ -96,13 +95,10 @@ class ModelTask {
   struct Abandon {
     std::uint32_t first_child;
   };
-  struct Guess {
-    std::vector<Ref> refs;
-  };
   // After a Ref, that blob must be in the map; after a Join or a ClockReading, Deliver must have been called. Otherwise
   // it is repeated.
   using Request = std::variant<Compute, Scan, Make, Use, Ref, std::shared_ptr<const ForkSpec>, Join, Grant, Abandon,
-                               ClockReading, Guess, Ending>;
+                               ClockReading, Ending>;
 
   ModelTask(const ModelProgram& program, TaskSpec spec);
 
@@ -119,7 +115,6 @@ class ModelTask {
  private:
   std::optional<Request> Step(const Op& op, BlobMap& blobs);
   std::optional<Request> StepJoin();
-  std::optional<Request> StepGather(const BlobMap& blobs);
   std::optional<Request> Read(const Ref& ref, const BlobMap& blobs);
   Ref Write(BlobMap& blobs);
   void Mix(std::uint64_t value) {
@@ -133,7 +128,6 @@ class ModelTask {
   bool started_ = false;
   ModelState state_;
   std::size_t inherited_ = 0;
-  std::optional<std::size_t> gathered_;
   std::uint32_t forked_ = 0;
   std::uint32_t clock_readings_ = 0;
   std::size_t grants_used_ = 0;

@@ -244,11 +244,6 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Use& use) {
   ContinueAfter(wait, attempt.id.serial);
 }
 
-void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Guess& guess) {
-  ContinueAfter({}, attempt.id.serial);
-  Tell([&](Scheduler& scheduler) { scheduler.Prefetch(attempt.id.run, guess.refs); });
-}
-
 // Every second, as SiteReader does.
 void SimulatedNode::SayThatItWaits(const AttemptId& id, const std::shared_ptr<bool>& waiting) {
   if (!*waiting || !attempts_.contains(id.serial)) return;

@@ -106,7 +106,6 @@ class SimulatedNode {
   void Serve(Attempt& attempt, const ModelTask::Scan& scan);
   void Serve(Attempt& attempt, const ModelTask::Make& make);
   void Serve(Attempt& attempt, const ModelTask::Use& use);
-  void Serve(Attempt& attempt, const ModelTask::Guess& guess);
   void Serve(Attempt& attempt, const Ref& ref);
   void Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork);
   void Serve(Attempt& attempt, const ClockReading& reading);
