@@ -100,7 +100,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Finding blobs: ask down the fork tree](finding-blobs.md)
 - [Fetching over real links](fetching.md)
 - [Waiting less for other machines](read-ahead.md)
-- [Shuffles and tables: columns, stand-ins, and forks that stay at home](shuffles.md)
+- [Shuffles and tables: columns, and forks that stay at home](shuffles.md)
 - [Recovery: soft state, and results named by their task](recovery.md)
 - [Taking a checkpoint](checkpoints.md)
 - [Keeping checkpoints, and going on from them](resuming.md)
