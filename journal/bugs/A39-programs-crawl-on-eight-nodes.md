@@ -18,7 +18,7 @@
 The last row suggests that `coherence_check` is slow with 1 GiB because its hash tables do not fit, whatever the number of nodes. That was not traced.
 
 **Fix:** in part. Such a loop now [comes home, and stays there for longer](../shuffles.md). On 16 machines, in one run each, `coherence_check` took 37 s, where one machine takes 20 to 33, and `fault_grade` about 100, where its lead alone takes 45.
-Shuffles take up to three times as long as on one machine. And `coherence_check` has still not been seen to end with 1 GiB.
+Shuffles take up to four times as long as on one machine. And `coherence_check` has still not been seen to end with 1 GiB.
 
 **Test:** `tests/progress/test_rounds_that_share_data.py` is expected to fail. It counts bytes, and shows the cause of the waits: 20 rounds of little work on 16 MiB move about 200 MB between three nodes,
 though one node could have run them with none. No test shows the job whose tables do not fit, since only its time would tell.
