@@ -94,6 +94,7 @@ void Attempt::StopTiming(Outcome& outcome) {
                        2 * read_of_parent_bytes_ > read_bytes_ ? id().task.Parent() : TaskId()};
   outcome.cost.data.reads_little = read_bytes_ * kMadePerLittleRead < outcome.cost.made.size_bytes;
   outcome.cost.cpu = used_.total();
+  outcome.cost.sandbox_cpu = used_.program + used_.kernel;
   outcome.cost.faults = used_.faults;
   outcome.cost.fresh_bytes = site_->cache->fresh_bytes();
   outcome.cost.phases = Apportion(read, read, used_);

@@ -81,7 +81,7 @@ Outlook Forks::OutlookFor(std::uint64_t all_bytes) const {
   if (forecast_.empty()) return {};
   const Fork& fork = open_.at(forecast_.begin()->second);
   const std::optional<std::uint32_t> next = IsLentByLength(fork) ? LongestFor(fork, all_bytes) : std::nullopt;
-  return {next ? fork.order.Expected(*next) : Effort(), fork.order.work()};
+  return {next ? fork.order.Advertised(*next) : Effort(), fork.order.work()};
 }
 
 Effort Forks::Expected(const TaskId& task) const {
@@ -216,8 +216,8 @@ std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots,
 bool Forks::IsKeptTooLong(const TaskId& task) const {
   const Fork* fork = Find(task);
   const Loan* loan = FindLoan(task);
-  return !task.is_root() && fork != nullptr && fork->pending.empty() && loan != nullptr && !loan->remake &&
-         loan->node == link_.self() && link_.now() - loan->lent > Pace::kLong;
+  return !task.is_root() && fork != nullptr && loan != nullptr && !loan->remake && loan->node == link_.self() &&
+         link_.now() - loan->lent > Pace::kLong && DeservesBackup(*fork, task);
 }
 
 std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
@@ -226,9 +226,8 @@ std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
   ++link_.progress().retried;
   MarkAgain(task);
   Fork& fork = *Find(task);
-  loans_[task] = {to, link_.now()};
   racing_until_[task] = Time::max();
-  return Lent{fork.family, {{fork.IndexOf(task), fork.GrantsOf(fork.IndexOf(task)), /*again=*/true}}};
+  return Lent{fork.family, {Lend(fork, fork.IndexOf(task), to)}};
 }
 
 std::optional<Forks::Lent> Forks::LendOutOfTurn(const TaskId& task, NodeId to) {
@@ -310,7 +309,12 @@ Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {
   const TaskId task = fork.family->ChildId(index);
   Unpend(fork, index);
   loans_[task] = {to, link_.now()};
-  return {index, fork.GrantsOf(index), again_.contains(task), {}, fork.order.Expected(index).memory_bytes};
+  return {index,
+          fork.GrantsOf(index),
+          again_.contains(task),
+          {},
+          fork.order.Expected(index).memory_bytes,
+          fork.order.LengthOf(index)};
 }
 
 }  // namespace tine::schedule
