@@ -18,8 +18,13 @@ ShardIndex::ShardIndex(RunTable& table, unsigned shard)
     : table_(table), shard_(shard), log_(table.LogOf(shard)), recent_(BufferBytes(2 << 20)) {}
 
 Result<> ShardIndex::CatchUp(Time asked) {
+  const auto has_followed = [&] {
+    const MutexLock lock(mutex_);
+    return followed_from_ > asked;
+  };
+  if (has_followed() && is_complete()) return {};  // In a busy cluster, somebody is always reading.
   const MutexLock reading(reading_);
-  if (followed_from_ <= asked) TRY(Follow());
+  if (!has_followed()) TRY(Follow());
   return is_complete() ? Result<>() : ListMore(kEntriesListedAtOnce);
 }
 
@@ -31,16 +36,16 @@ Result<> ShardIndex::Audit() {
 
 Result<> ShardIndex::TrimLog(Time now) {
   const MutexLock reading(reading_);
-  ChangeLog::News news = TRY(Follow());
+  ChangeLog::News news = TRY(Follow(ChangeLog::Purpose::kTrim));
   history_.emplace_back(now, news.revision);
   etcd::Revision old = 0;
   for (; history_.front().first <= now - kLogKept; history_.pop_front()) old = history_.front().second;
   return old == 0 ? Result<>() : log_.Trim(std::move(news), old);
 }
 
-Result<ChangeLog::News> ShardIndex::Follow() {
+Result<ChangeLog::News> ShardIndex::Follow(ChangeLog::Purpose purpose) {
   const Time start = std::chrono::steady_clock::now();
-  ChangeLog::News news = TRY(log_.ReadAfter(revision_));
+  ChangeLog::News news = TRY(log_.ReadAfter(revision_, purpose));
   std::set<RunId> runs;
   {
     const MutexLock lock(mutex_);

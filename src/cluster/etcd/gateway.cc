@@ -19,6 +19,7 @@ constexpr int kFirstPatiencesPerLease = 12;
 constexpr milliseconds kSlowestPace = 8 * Gateway::kPatience;
 constexpr milliseconds kJitterPerClient{2};
 constexpr int kMostJitters = 4;
+constexpr std::size_t kClientsPerStep = 100;
 constexpr milliseconds kMemory{10'000};  // Of a slow call.
 
 constexpr milliseconds kSparesInterval{200};
@@ -150,13 +151,32 @@ void Gateway::NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t te
 void Gateway::SetMembers(std::vector<MemberAddress> members, std::size_t first) {
   const std::lock_guard lock(mutex_);
   if (std::ranges::is_permutation(members, members_)) return;
-  members_ = Shuffled(std::move(members), first);
-  pools_.clear();
-  std::exchange(abandon_first_, {}).request_stop();
+  const MemberAddress was_first = members_.front();
+  std::erase_if(members_, [&](const MemberAddress& old) { return std::ranges::count(members, old) == 0; });
+  std::erase_if(pools_,
+                [&](const auto& pool) { return std::ranges::count(members_, pool.first, &MemberAddress::node) == 0; });
+  const MemberAddress own = members[first % members.size()];
+  for (MemberAddress& member : Shuffled(std::move(members), first)) {
+    if (std::ranges::count(members_, member) > 0) continue;
+    const auto place = member == own ? members_.begin() : members_.end();
+    members_.insert(place, std::move(member));
+  }
+  if (members_.front() != was_first) std::exchange(abandon_first_, {}).request_stop();
 }
 
 milliseconds Gateway::Jitter() const {
   return milliseconds(std::random_device()() % (kJitterPerClient.count() * options_.clients));
+}
+
+// A site's etcd says nothing on a quiet stream, so nothing else would show that its member is gone.
+std::chrono::seconds Gateway::LeastStay() const {
+  constexpr std::chrono::seconds kStep{4};
+  return is_sites() ? std::chrono::seconds() : static_cast<int>(options_.clients / kClientsPerStep) * kStep;
+}
+
+milliseconds Gateway::RestBetweenEvents() const {
+  constexpr milliseconds kStep{40};
+  return is_sites() ? milliseconds() : static_cast<int>(options_.clients / kClientsPerStep) * kStep;
 }
 
 std::vector<NodeId> Gateway::members() {
@@ -304,6 +324,11 @@ bool Gateway::PutLastLocked(NodeId member) {
   const bool was_first = found == members_.begin();
   if (found == members_.end() || (!was_first && found + 1 == members_.end())) return false;
   std::rotate(found, found + 1, members_.end());
+  const Deadline now = std::chrono::steady_clock::now();
+  for (const auto& [node, until] : silent_) {
+    const auto silent = std::ranges::find(members_, node, &MemberAddress::node);
+    if (silent != members_.end() && now < until) std::rotate(silent, silent + 1, members_.end());
+  }
   next_try_ = After(Jitter() * failures_);
   failures_ = std::min(failures_ + 1, kMostJitters);
   return was_first;
@@ -331,7 +356,15 @@ milliseconds Gateway::FirstPatienceLocked() const {
 
 void Gateway::NoteFailure(Line line, Deadline began, milliseconds allowed) {
   if (line.connection && line.connection->is_late()) return PassOver(std::move(line));
-  if (!Passed(began + allowed)) NoteClosed();
+  if (Passed(began + allowed)) {
+    constexpr std::size_t kMostSilent = 2;  // Or those that are left might make no quorum.
+    const std::lock_guard lock(mutex_);
+    std::erase_if(silent_, [&](const auto& silent) { return silent.first == line.member; });
+    if (silent_.size() == kMostSilent) silent_.erase(silent_.begin());
+    silent_.emplace_back(line.member, std::chrono::steady_clock::now() + LeastStay());
+  } else {
+    NoteClosed();
+  }
   Abandon(line.member);
 }
 

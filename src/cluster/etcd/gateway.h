@@ -54,7 +54,8 @@ class Gateway {
   // spread over the others.
   Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, GatewayOptions options = {});
 
-  // As in the constructor. Calls that are under way go on.
+  // Those that stay keep their order and their connections, or a thousand nodes would shake hands at once, and try the
+  // dead again. A newcomer goes last, unless it is members[first]. Calls that are under way go on.
   void SetMembers(std::vector<MemberAddress> members, std::size_t first);
 
   // Tries members in turn for a few seconds, and so rides out an election. An error from etcd is an error here. If
@@ -94,6 +95,13 @@ class Gateway {
 
   // A random time to wait before trying again, so that all clients together make about a thousand connections a second.
   std::chrono::milliseconds Jitter() const;
+
+  // For so long a new stream stays with its member, unless that falls silent. To move costs a listing and a handshake,
+  // which a slow etcd must not get from a thousand clients at every timeout. Zero in a small cluster.
+  [[nodiscard]] std::chrono::seconds LeastStay() const;
+
+  // Between one batch of a stream's events and the next. Each costs a client work for every node. Likewise zero.
+  [[nodiscard]] std::chrono::milliseconds RestBetweenEvents() const;
 
   // Fails every call, now and from now on, with kCancelled.
   void Cancel() { cancel_.request_stop(); }
@@ -157,6 +165,9 @@ class Gateway {
 
   std::mutex mutex_;
   std::vector<MemberAddress> members_;  // In the order in which they are tried.
+  // The last whose hosts have said nothing at all, and until when they stay behind those that are only late. See
+  // LeastStay.
+  std::vector<std::pair<NodeId, Deadline>> silent_;
   std::stop_source abandon_first_;
   bool has_passed_over_first_ = false;  // Its streams move at the next answer. Until then there is no better place.
   int failures_ = 0;                    // Members put last since one last answered.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "cluster/health/turns.h"
 
 namespace tine::health {
 namespace {
@@ -76,6 +77,12 @@ void Monitor::Stop() {
   rpc_.Cancel();
 }
 
+void Monitor::SetPlaces(const std::vector<std::uint32_t>& hosts, const std::vector<std::uint32_t>& racks) {
+  const MutexLock lock(mutex_);
+  judge_.SetHosts(hosts);
+  brake_.SetRacks(racks.empty() ? hosts : racks);
+}
+
 etcd::LiveNodes Monitor::WithHeldNodes(const etcd::LiveNodes& roster) {
   const MutexLock lock(mutex_);
   WakeIfDozing();
@@ -115,6 +122,9 @@ Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports&
   Reports decoded = DecodeReports(reports);
   Verdicts verdicts = Weigh(live, decoded, spare, leaving);
   const MutexLock lock(mutex_);
+  if (decoded != judge_.reports()) {
+    turn_to_report_ = After(WaitToReport(transport_.self(), ++turns_, live.size(), etcd_round_trip_));
+  }
   judge_.SetCluster(live, std::move(decoded), verdicts, After(0s));
   live_nodes_ = live.size();
   WakeIfDozing();
@@ -247,7 +257,12 @@ void Monitor::Answer(const Bytes& request, const Rpc::Reply& reply) {
 // It is compared with what etcd has, so a write that was lost, or that landed late, is put right.
 void Monitor::PublishIfChanged(Report report, Time now) {
   const auto published = judge_.reports().find(transport_.self());
-  if (now < next_publication_ || report == (published == judge_.reports().end() ? Report() : published->second)) return;
+  if (report == (published == judge_.reports().end() ? Report() : published->second)) {
+    // Its wait begins when it has something to say, since hundreds may then have too.
+    turn_to_report_ = now + WaitToReport(transport_.self(), turns_, live_nodes_, etcd_round_trip_);
+    return;
+  }
+  if (now < next_publication_ || (now < turn_to_report_ && report.disk_failure.empty())) return;
   const std::optional<etcd::Registration> registration = membership_->registration();
   if (!registration) return;
   next_publication_ = Time::max();
@@ -265,9 +280,10 @@ void Monitor::PublishIfChanged(Report report, Time now) {
 void Monitor::CheckEtcdIfDue(Time now) {
   if (now < next_etcd_check_ || live_nodes_ == 0) return;
   next_etcd_check_ = Time::max();
-  etcd_calls_.Post([this] {
+  etcd_calls_.Post([this, now] {
     is_out_of_touch_ = !store_->Read(etcd::HealthReportKey(transport_.self()));
     const MutexLock lock(mutex_);
+    etcd_round_trip_ = std::chrono::ceil<Duration>(After(0s) - now);
     next_etcd_check_ = After(timeout_scale_(RoutineAge(live_nodes_)));
   });
 }

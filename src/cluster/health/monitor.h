@@ -32,6 +32,8 @@ class Monitor {
   // Once it returns, no handler runs.
   void Stop();
 
+  // As in a ClusterView.
+  void SetPlaces(const std::vector<std::uint32_t>& hosts, const std::vector<std::uint32_t>& racks);
   // See Brake::OnRoster. When a node is let go, the membership repeats its roster.
   etcd::LiveNodes WithHeldNodes(const etcd::LiveNodes& roster);
   // For each change of the membership or of the reports. See Weigh.
@@ -82,6 +84,9 @@ class Monitor {
   std::size_t live_nodes_ GUARDED_BY(mutex_) = 0;
   bool dozing_ GUARDED_BY(mutex_) = false;
   Time next_publication_ GUARDED_BY(mutex_);
+  Time turn_to_report_ GUARDED_BY(mutex_);  // See WaitToReport.
+  std::uint64_t turns_ GUARDED_BY(mutex_) = 0;
+  Duration etcd_round_trip_ GUARDED_BY(mutex_){};  // Of the last routine call.
   Time next_etcd_check_ GUARDED_BY(mutex_);
   std::atomic<bool> is_out_of_touch_ = false;
 

@@ -8,7 +8,10 @@ namespace tine {
 void Digester::Serve(const DigestRun& request, Respond<DigestRun> respond) {
   if (!make_) return respond(Fail(ErrorKind::kNotFound, "this node makes no digests"));
   RespondFrom(workers_, std::move(respond), [this, request]() -> Result<Bytes> {
-    TRY(FindOwn(request));
+    // It may have yet to hear that it leads the run.
+    if (const Result<RunEntry> own = FindOwn(request); !own) {
+      return Fail(ErrorKind::kUnavailable, "{}", own.error().message);
+    }
     return make_(request.run, [&](ByteView asked) { return Answer(request, asked); });
   });
 }
@@ -28,6 +31,17 @@ Result<RunEntry> Digester::FindSettled(RunId run) const {
   return NoSuchRun(ToString(run));
 }
 
+// A digest lists earlier runs only to guess the time that is left. When a night begins, or the power returns, a
+// thousand leads would all dial the keepers of the indexes for that, who would then answer nobody for seconds.
+bool Digester::IsItsTurnToList() {
+  constexpr std::uint32_t kNodesAtOnce = 64;
+  constexpr std::chrono::seconds kTurn{8};
+  Deadline never_asked = Deadline::max();
+  lists_from_.compare_exchange_strong(never_asked,
+                                      After(kTurn * (std::to_underlying(catalog_.peers.self()) / kNodesAtOnce)));
+  return Passed(lists_from_);
+}
+
 Bytes Digester::Answer(const DigestRun& digest, ByteView request) {
   Result<UserRequest> any = DecodeRequest<UserRequest>(request);
   if (!any) return EncodeError(any.error());
@@ -35,7 +49,10 @@ Bytes Digester::Answer(const DigestRun& digest, ByteView request) {
     if (find->run == digest.run) return EncodeReply(FindOwn(digest));
     if (const Result<RunEntry> entry = FindSettled(find->run)) return EncodeReply(entry);
   }
-  if (auto* list = std::get_if<ListRunsFrom>(&*any)) list->is_follow_up = true;
+  if (auto* list = std::get_if<ListRunsFrom>(&*any)) {
+    if (!IsItsTurnToList()) return EncodeError({ErrorKind::kUnavailable, "it is not yet this node's turn"});
+    list->is_follow_up = true;
+  }
 
   struct Reply {
     Mutex mutex;

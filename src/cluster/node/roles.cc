@@ -187,6 +187,8 @@ void Roles::OnConfig(std::string_view value) {
 }
 
 void Roles::OnMembership(const etcd::LiveNodes& live) {
+  const std::shared_ptr<const ClusterView> view = peers_.view();
+  health_.SetPlaces(view->hosts, view->racks);
   registered_ = health_.WithHeldNodes(live);
   WeighHealth();
   ApplyView();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/node/succession.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -13,6 +14,14 @@ constexpr auto kRoundInterval = 2s;
 constexpr std::chrono::seconds kLongestSweepInterval = 1min;
 constexpr auto kRetryInterval = 400ms;
 constexpr auto kLeastPause = 100ms;
+
+// A run that only waits has no worker to miss its lead. In a large cluster the lease is long, and etcd begins it afresh
+// with each new leader of its own.
+void DoubtIfLeaseIsLong(Peers& peers, const RunEntry& entry) {
+  constexpr auto kLongLease = 10s;
+  if (peers.health().lease() < kLongLease || peers.health().SuspectsOverload()) return;
+  Succession::Raise(peers, {.run = entry.id, .epoch = entry.epoch, .lead = entry.lead.node});
+}
 
 }  // namespace
 
@@ -36,6 +45,7 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
   std::optional<Result<Census>> census;
   const std::vector<StoredEntry> unsettled = TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled));
   reminders_.TellFormerLeads(shards, unsettled);
+  std::map<RunId, Member> leaderless;
   for (const StoredEntry& stored : unsettled) {
     if (catalog_.census.IsInDoubt(stored.entry)) {
       if (!census) census = catalog_.census.ReadComplete();
@@ -43,12 +53,15 @@ Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view
       continue;
     }
     if (NeedsAnotherLead(stored.entry, view, WallClock())) {
-      TRY(Reassign(stored, view));
+      const Member lead = leaderless[stored.entry.id] = stored.entry.lead;
+      // One that is back may take up its run at once, however many others are to be written first.
+      if (view.live.contains(lead.node) && !view.IsLive(lead)) reminders_.RemindIfDue(stored);
       continue;
     }
     reminders_.RemindIfDue(stored);
+    if (view.silent.contains(stored.entry.lead.node)) DoubtIfLeaseIsLong(catalog_.peers, stored.entry);
   }
-  return {};
+  return Reassign(std::move(leaderless), view);
 }
 
 Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
@@ -95,23 +108,46 @@ Result<> Steward::ForgetProofsOfEarlierEras(std::span<const unsigned> shards) {
   return {};
 }
 
-Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
-  const Member earlier = stored.entry.lead;
-  // A node that is back keeps its runs: if it was only cut off, it may still be computing them.
-  const bool is_back = view.live.contains(earlier.node) && !view.IsLive(earlier);
-  const Member next =
-      is_back ? Member{earlier.node, view.live.at(earlier.node)} : *PickOne(view, KeyOf(stored.entry.id));
-  const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
-    return NeedsAnotherLead(entry, view, WallClock()) && std::exchange(entry.lead, next) == earlier;
-  }));
-  if (const NodeId lead = after.entry.lead.node; lead == earlier.node) {
-    spdlog::info("run {}: {} is back, and keeps it", ToString(after.entry.id), ToString(lead));
-  } else {
-    spdlog::info("run {}: {} leads it after {}", ToString(after.entry.id), ToString(lead), ToString(earlier.node));
+// Many in each write, since after a power cut they are all due, and etcd is at its slowest.
+Result<> Steward::Reassign(std::map<RunId, Member> leads, const ClusterView& view) {
+  constexpr std::size_t kRunsAtOnce = 32;
+  while (!leads.empty()) {
+    std::map<RunId, Member> earlier;
+    std::vector<RunId> runs;
+    while (!leads.empty() && runs.size() < kRunsAtOnce) {
+      runs.push_back(earlier.insert(leads.extract(leads.begin())).position->first);
+    }
+    const auto give_lead = [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
+      RunEntry entry = read.entry;
+      const Member lead = earlier.at(entry.id);
+      if (read.revision == 0 || entry.lead != lead || catalog_.census.IsInDoubt(entry) ||
+          !NeedsAnotherLead(entry, view, WallClock())) {
+        return std::nullopt;
+      }
+      // A node that is back keeps its runs: if it was only cut off, it may still be computing them.
+      const bool is_back = view.live.contains(lead.node) && !view.IsLive(lead);
+      entry.lead = is_back ? Member{lead.node, view.live.at(lead.node)} : *PickOne(view, KeyOf(entry.id));
+      ++entry.version;
+      return entry;
+    };
+    TRY(catalog_.table.UpdateAll(runs, give_lead));
+    for (const StoredEntry& after : TRY(catalog_.table.Read(runs))) {
+      const Member lead = earlier.at(after.entry.id);
+      if (after.revision != 0 && after.entry.lead != lead) Announce(after, lead.node);
+    }
   }
-  catalog_.TellLeadOf(after);
-  catalog_.peers.Tell({&earlier.node, 1}, TellLead{after});
   return {};
+}
+
+void Steward::Announce(const StoredEntry& reassigned, NodeId earlier) {
+  const RunEntry& entry = reassigned.entry;
+  if (entry.lead.node == earlier) {
+    spdlog::info("run {}: {} is back, and keeps it", ToString(entry.id), ToString(earlier));
+  } else {
+    spdlog::info("run {}: {} leads it after {}", ToString(entry.id), ToString(entry.lead.node), ToString(earlier));
+    catalog_.peers.Tell({&earlier, 1}, TellLead{reassigned});
+  }
+  catalog_.TellLeadOf(reassigned);
 }
 
 Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop) {

@@ -64,24 +64,36 @@ Result<RunDigest> DigestOf(RunService& service, const LiveRun& live, const std::
 
 }  // namespace
 
-std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunId> runs) {
+std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunId> runs,
+                                        std::set<RunId>* out_of_reach) {
+  constexpr std::size_t kMostLateVisited = 8;
+  const Deadline give_up = After(5s);
   std::map<RunId, RunDigest> digests;
-  for (const auto& [run, bytes] : service.ReadDigestsOf(runs)) {
-    Result<Encoded> one = Decode<Encoded>(bytes, "digest");
-    if (!one) continue;
-    TestCases tests(std::make_move_iterator(one->tests.begin()), std::make_move_iterator(one->tests.end()));
-    digests[run] = {.tests = {.run = std::move(one->run), .tests = std::move(tests), .time_left = one->time_left},
-                    .may_have_gone_back = one->may_have_gone_back};
+  std::vector<RunId> late(runs.begin(), runs.end());
+  for (int tries = 1;; ++tries) {
+    const std::vector<RunId> asked = std::exchange(late, {});
+    for (const auto& [run, bytes] : service.ReadDigestsOf(asked)) {
+      if (bytes.empty()) late.push_back(run);
+      Result<Encoded> one = Decode<Encoded>(bytes, "digest");
+      if (!one) continue;
+      TestCases tests(std::make_move_iterator(one->tests.begin()), std::make_move_iterator(one->tests.end()));
+      digests[run] = {.tests = {.run = std::move(one->run), .tests = std::move(tests), .time_left = one->time_left},
+                      .may_have_gone_back = one->may_have_gone_back};
+    }
+    if (late.size() <= kMostLateVisited) return digests;
+    if (Passed(give_up) || (tries > 1 && late.size() == asked.size())) break;
   }
+  if (out_of_reach != nullptr) out_of_reach->insert(late.begin(), late.end());
   return digests;
 }
 
-std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunSummary> runs) {
+std::map<RunId, RunDigest> FetchDigests(RunService& service, std::span<const RunSummary> runs,
+                                        std::set<RunId>* out_of_reach) {
   std::vector<RunId> wanted;
   for (const RunSummary& run : runs) {
     if (NeedsDigest(run)) wanted.push_back(run.id);
   }
-  std::map<RunId, RunDigest> digests = FetchDigests(service, wanted);
+  std::map<RunId, RunDigest> digests = FetchDigests(service, wanted, out_of_reach);
   for (const RunSummary& run : runs) {
     const auto digest = digests.find(run.id);
     if (digest == digests.end() || !IsFinished(run.status)) continue;
@@ -127,11 +139,13 @@ std::shared_ptr<const TestCases> DigestMaker::LastTestsOf(RunService& service, c
     std::erase_if(last_tests_, [](const auto& one) { return Passed(one.second.first); });
     if (const auto known = last_tests_.find(run.id); known != last_tests_.end()) return known->second.second;
   }
-  const auto tests = std::make_shared<const TestCases>(ReadLastTests(service, run, MostTests()).value_or(TestCases()));
+  Result<TestCases> read = ReadLastTests(service, run, MostTests());
+  const Deadline until = After(read ? 60s : 5s);
+  const auto tests = std::make_shared<const TestCases>(read ? *std::move(read) : TestCases());
   const MutexLock lock(mutex_);
   std::uint64_t count = tests->size();
   for (const auto& [id, known] : last_tests_) count += known.second->size();
-  if (count <= 8 * MostTests() && last_tests_.size() < kMostLastRunsKept) last_tests_[run.id] = {After(1min), tests};
+  if (count <= 8 * MostTests() && last_tests_.size() < kMostLastRunsKept) last_tests_[run.id] = {until, tests};
   return tests;
 }
 
