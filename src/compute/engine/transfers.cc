@@ -159,17 +159,19 @@ void Transfers::Retire(const Site& site, const Retirement& retirement) {
   }
   std::vector<Hash> all;
   std::vector<Hash> made_here;
+  bool is_alone = driver_.alone();
   driver_.Tell([&](Scheduler& scheduler) {
     const std::shared_ptr<const RunTicket> ticket = scheduler.ticket(site.run);
     if (!ticket || ticket->epoch > retirement.epoch) return;
+    is_alone |= scheduler.RunsAlone(site.run);
     for (const Ref& ref : retirement.refs) {
       all.push_back(ref.hash);
       if (scheduler.IsHolder(site.run, ref.origin)) made_here.push_back(ref.hash);
     }
   });
   site.cache->RetireCopies(all);
-  // A node that is alone cannot lose a child's blobs and live on.
-  retirement.are_lineage && !driver_.alone() ? site.cache->RetireInTime(made_here) : site.cache->Retire(made_here);
+  // A node that is alone, or works alone, cannot lose a child's blobs and live on.
+  retirement.are_lineage && !is_alone ? site.cache->RetireInTime(made_here) : site.cache->Retire(made_here);
 }
 
 void Transfers::OnCargo(NodeId from, ByteView bytes) {

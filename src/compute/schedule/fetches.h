@@ -30,6 +30,8 @@ class Fetches {
   void Guess(std::span<const Ref> refs);
   // A guess that does not wait its turn.
   void Try(const Ref& ref);
+  // Those that wait their turn.
+  void DropGuesses() { sources_.DropGuesses(); }
   bool Fetching(const Hash& hash) const;
 
   void Learn(const Location& location) { known_[location.task] = {location}; }

@@ -124,6 +124,8 @@ class Forks {
   // Whether a pending child had better wait, although it is the next of that join.
   bool IsBehindLonger(const TaskId& task, const Join& join) const;
   void OnCheckpoint(const TaskId& task, Duration done);
+  // An attempt here has read that much.
+  void OnFootprint(const TaskId& task, std::uint64_t size_bytes);
   void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches);
 
   // To this node. There must be such a child. If slots `may_spread`, each stays with the family that gave it up, since
@@ -176,6 +178,8 @@ class Forks {
   // Whether there is room for the results of more children than are ready or lent already.
   bool MayLendToOthers() const;
   std::uint64_t ready_bytes() const { return ready_bytes_; }
+  // Of the root's, since a task last ended on another node.
+  std::uint64_t rounds_kept_here() const { return rounds_kept_here_; }
 
  private:
   struct Fork {
@@ -231,6 +235,8 @@ class Forks {
   void NoteCrawlingNode();
   void NoteUnfit(NodeId node, ErrorCode why, Duration wasted);
   void DropSuspectHomes();
+  bool IsTooDearFor(const TaskId& task, NodeId node) const;
+  void RecallDearLoans();
   void UpdateEstimates();
   void NoteCrowding(Time since);
   bool IsLate(const TaskId& task, const Loan& loan);
@@ -269,6 +275,7 @@ class Forks {
   std::map<NodeId, LastPull> pulls_;
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;
+  std::uint64_t rounds_kept_here_ = 0;
   Time next_sweep_{};
   Remainder remainder_;
   double seconds_at_present_rate_ = 0;  // For all of that, if some is pending.

@@ -52,7 +52,9 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   const std::uint64_t unanswered = std::min(backlog, kFirstInvitations + 2 * working)
                                    << std::min((now - *backlog_since_) / kWidening, kMostWidenings);
   // Even an idle node is little help unless it will work for longer than it fetches.
-  const Duration time_alone = work > 0s ? work / link_.options().slots : now - *backlog_since_;
+  Duration time_alone = work > 0s ? work / link_.options().slots : now - *backlog_since_;
+  // A loop is likely to go on for as long as it has.
+  if (!link_.ticket()->job.tests) time_alone = std::max(time_alone, link_.progress().task_cpu / link_.options().slots);
   const std::uint64_t helpful = fetch_time > kSandboxWarmUp ? time_alone / fetch_time : UINT64_MAX;
   const std::uint64_t most = std::min<std::uint64_t>(working + unanswered, link_.peers().live().size());
   const std::uint64_t wanted = std::min({most, helpful, CountPaidFor(warm_up)});

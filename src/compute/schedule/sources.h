@@ -24,6 +24,7 @@ class Sources {
   void Queue(NodeId node, Ref guess);
   // The next that there is room for. They come in bursts, which cost a holder little more than a single Want does.
   std::optional<Guess> TakeGuess();
+  void DropGuesses();
   bool HasRoom(NodeId node) const;
   std::size_t queued() const { return queued_.size(); }
   std::size_t asked() const { return asked_; }

@@ -14,6 +14,8 @@ constexpr std::size_t kMostDeepChains = 4;
 constexpr std::size_t kMostCriticalAttempts = 2048;
 // To all of a fork's homes together. It takes about as long as the round trips that it saves.
 constexpr std::uint64_t kMostBytesSentAhead = 4 << 20;
+// Its siblings would each take as many in a sandbox of their own, only to wait for the same blobs.
+constexpr std::uint64_t kFaultsOfHeavyTask = 400;
 constexpr Duration kLongestUsualFetch = std::chrono::seconds(2);
 constexpr Duration kMostWork = std::chrono::days(30);  // Whatever another node says, no sum overflows.
 
@@ -151,6 +153,7 @@ void Tasks::SetFetching(const AttemptId& id, bool fetching, bool from_client) {
 void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   if (claims_.Find(id) == nullptr) return;
   recruiter_.OnFootprint(cost.faulted_bytes);
+  forks_.OnFootprint(id.task, cost.faulted_bytes);
   if (const Error* error = std::get_if<Error>(&ending); error && error->code == ErrorCode::kNoRoomForProgram) {
     offers_.DeclineForNow();
   }
@@ -206,6 +209,7 @@ void Tasks::On(NodeId from, const Receipt& receipt) {
   for (const TaskId& task : receipt.unwanted) {
     if (owed(task)) Stop(task);
   }
+  if (!receipt.unwanted.empty() && claims_.all().empty()) fetches_.DropGuesses();
   for (const TaskId& task : receipt.critical) {
     if (owed(task)) claims_.MarkCritical(task);
   }
@@ -613,7 +617,8 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
       task,     claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending),
       cost.wall};
   finished.data = cost.data;
-  if (!claim.remake) claims_.ObserveTime(*claim.family, cost.wall, cost.data.waited);
+  const Duration waited = cost.faults < kFaultsOfHeavyTask ? cost.data.waited : Duration();
+  if (!claim.remake) claims_.ObserveTime(*claim.family, cost.wall, waited);
   spares_.OnFinished(finished, cost);
   const Answer* answer = std::get_if<Answer>(&finished.ending);
   if (answer != nullptr && !answer->needs_heap && copies_.StateOf(task) != CheckpointCopies::State::kNotTaken) {
