@@ -110,6 +110,7 @@ void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
   }
   fork.placement = std::make_unique<Placement>(link_, lineage_, fork.family->spec, fork.pending);
   rounds_.Guide(id.parent, {fork.count, fork.rank}, fresh_bytes, *fork.placement);
+  if (id.parent.is_root() && fork.placement->IsKeptHere()) ++rounds_kept_here_;
   fork.placement->ScoutIfWorthIt();
   fork.pace.Expect(fork.placement->each());
 }
@@ -318,6 +319,7 @@ bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
   }
   Fork* fork = Find(task);
   if (fork != nullptr ? !icl::contains(fork->unfinished, fork->IndexOf(task)) : !expected) return false;
+  if (IsTooDearFor(task, node)) return false;
   // One that was taken back from a slow node stays pending, or a free slot might find it lent again each time.
   if (fork != nullptr && IsKnownSlow(node) && racing_until_.contains(task)) return true;
   loans_[task] = {node, link_.now()};
@@ -402,6 +404,7 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
   racing_until_.erase(task);
+  if (from != link_.self()) rounds_kept_here_ = 0;
   fork->pace.Observe(from, finished.took, finished.data.waited, fork->order.LengthRatio(fork->IndexOf(task)));
   // That counts the work before its checkpoint, and no time that its node withheld.
   const Duration cpu = std::get<Answer>(finished.ending).effort.time;
@@ -430,6 +433,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   ReleaseGivenUp();
   NoteCrawlingNode();
   DropSuspectHomes();
+  RecallDearLoans();
   UpdateEstimates();
   std::vector<std::pair<TaskId, bool>> late;
   for (const auto& [task, loan] : loans_) {
@@ -543,7 +547,7 @@ bool Forks::IsQuickerHere(const TaskId& task, const Loan& loan) const {
   const Fork* fork = Find(task);
   if (fork == nullptr || !fork->placement || !fork->pending.empty()) return false;
   return !loan.remake && loan.node != link_.self() &&
-         fork->placement->IsQuickerHere(fork->IndexOf(task), link_.now() - loan.lent);
+         fork->placement->IsQuickerHere(fork->IndexOf(task), link_.now() - loan.lent, loan.worked.value_or(0s));
 }
 
 void Forks::UpdateBacklog(const Fork& fork) {

@@ -228,6 +228,12 @@ std::vector<NodeId> Scheduler::BeginRetiring(RunId run) {
   return led != nullptr && led->directory().BeginRetiring() ? led->crew().members() : std::vector<NodeId>();
 }
 
+bool Scheduler::RunsAlone(RunId run) const {
+  constexpr std::uint64_t kFewestRounds = 8;
+  const Run* known = Find(run);
+  return known != nullptr && known->leading() && known->tasks().forks().rounds_kept_here() >= kFewestRounds;
+}
+
 bool Scheduler::IsHolder(RunId run, const TaskId& origin) const {
   const Run* known = Find(run);
   if (known == nullptr || origin.empty()) return false;

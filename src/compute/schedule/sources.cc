@@ -48,6 +48,11 @@ std::optional<Sources::Guess> Sources::TakeGuess() {
   return guess;
 }
 
+void Sources::DropGuesses() {
+  for (Source& source : sources_ | std::views::values) source.guesses.clear();
+  queued_.clear();
+}
+
 bool Sources::HasRoom(NodeId node) const {
   const auto found = sources_.find(node);
   return found == sources_.end() || found->second.has_room();
