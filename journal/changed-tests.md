@@ -1130,7 +1130,7 @@ An independent tester of the last 30 fixes before 56e2a1e5 was their second read
 
 | Change | Verdict |
 |---|---|
-| `test_runs_are_listed_while_a_rack_is_silent` gave way to `test_a_listing_visits_none_of_the_many_runs_whose_leads_are_silent` and `Overload.ARackThatFallsSilent...` | It needed 1,000 nodes, had never been run on them, and had no running jobs, which are the cause. The new ones fail without the fix, and run in CI |
+| `test_runs_are_listed_while_a_rack_is_silent` gave way to `test_a_listing_visits_none_of_the_many_runs_whose_leads_are_silent` and `Overload.ARackThatFallsSilent...` | It needed 1,000 nodes, had never been run on them, and had no running jobs, which are the cause. The new ones run in CI. The first was seen to fail without the fix |
 | `Shown.OutlastsAnyTwoDisksAmidFullOnesAndChangesOfLead` stops where an abort has shown nothing and is not acknowledged | It was wrong to demand that such a record, on the only two disks with room, outlast both. Seed 14 failed so before these changes, and seed 6 with them. It demands the same of all that was shown or acknowledged |
 | `test_a_first_start_costs_etcd_little_for_each_node` is gone | It only ran a disabled unit test, which now runs as it is |
 | `test_an_upgrade_is_not_finished_while_a_transient_node_runs_the_earlier_release` is no longer expected to fail | It now also demands the exit code and the reason |

@@ -1,6 +1,6 @@
 """From a record of crowd.py: people's waits through a fault, and how long they took to be short again.
 
-A kind of request has recovered from the moment after which, in every ten seconds, most of those that began were served whole,
+A kind of request has recovered from the moment after which, in every five seconds, most of those that began were served whole,
 and in time. A listing that says some runs could not be read is *partial*, and does not count as whole.
 """
 
@@ -10,20 +10,21 @@ import math
 from pathlib import Path
 from typing import Any
 
-WINDOW_S = 10
+WINDOW_S = 5
 IN_TIME_S = {"ls": 5, "tests": 5, "page": 5, "urgent": 3, "submit": 10}
 
 Request = dict[str, Any]
 
 
 def recovery_s(requests: list[Request], since: float, until: float) -> float:
-    recovered = 0.0
-    for second in range(int(until - since) - WINDOW_S + 1):
-        began = [request for request in requests if 0 <= request["began"] - since - second < WINDOW_S]
+    windows, recovered = int(until - since) // WINDOW_S, 0.0
+    for window in range(windows):
+        began = [request for request in requests if (request["began"] - since) // WINDOW_S == window]
         good = sum(not request["error"] and request["seconds"] < IN_TIME_S[request["kind"]] for request in began)
-        if began and 2 * good <= len(began):
-            recovered = second + 1 if second < int(until - since) - WINDOW_S else math.inf
-    return recovered
+        # If none began, everybody was still waiting.
+        if 2 * good <= len(began) and (began or recovered == window * WINDOW_S > 0):
+            recovered = (window + 1) * WINDOW_S
+    return math.inf if recovered == windows * WINDOW_S else recovered
 
 
 def describe(requests: list[Request]) -> str:
