@@ -93,18 +93,18 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [L2504](L2504-a-power-cut-takes-a-running-tests-text.md) | Without a cluster, a power cut could take the text that a running test had shown | fixed |
 | [L3001](L3001-what-was-shown-is-left-on-too-few-disks.md) | What a running job had shown could be left on one or two disks | partly fixed |
 | [L3002](L3002-running-tests-lose-their-logs-at-a-cancel.md) | Running tests lost their logs at a cancel, or at the end of a Slurm job | fixed |
-| [L3003](L3003-a-cancel-drops-text-that-was-shown.md) | A cancel drops the middle of a long log | partly fixed |
+| [L3003](L3003-a-cancel-drops-text-that-was-shown.md) | A cancel drops the middle of a long log | fixed |
 | [L3004](L3004-runs-whose-holders-were-removed.md) | Once a run's holders are removed, neither their disks nor a backup bring it back | fixed |
 | [L3005](L3005-out-writes-through-a-link.md) | `--out` overwrites the user's file behind a link, and removes an input that came by a pipe | fixed |
 | [L3006](L3006-diagnoses-are-lost.md) | A reader's `why` replaces the owner's cause, and no diagnosis outlasts etcd | fixed |
-| [L3540](L3540-other-aborts-lose-the-running-tests-logs.md) | An abort that was no cancel kept no log of any running test | partly fixed |
+| [L3540](L3540-other-aborts-lose-the-running-tests-logs.md) | An abort that was no cancel kept no log of any running test | fixed |
 | [L3543](L3543-a-cancelled-test-lacks-its-last-readings.md) | `cancel --task` did not save the test's last readings | fixed |
 | [L3546](L3546-a-stopped-tests-own-stdout-log-is-dropped.md) | A stopped test lost a file of its own that was named `stdout.log` | fixed |
 | [L3550](L3550-a-test-that-is-stopped-while-it-is-judged-loses-its-files.md) | A test that was stopped while it was being judged lost its verdict, text and files | fixed |
-| [L3611](L3611-a-signal-that-kills-a-tool-loses-its-tests-files.md) | A signal to every process lost the files of a test that waited for a tool | partly fixed |
-| [L3636](L3636-rm-gives-up-text-that-absent-nodes-have.md) | `rm` of a running job gives up text that only absent nodes have | open |
+| [L3611](L3611-a-signal-that-kills-a-tool-loses-its-tests-files.md) | A signal to every process lost the files of a test that waited for a tool | fixed |
+| [L3636](L3636-rm-gives-up-text-that-absent-nodes-have.md) | `rm` of a running job gives up text that only absent nodes have | fixed |
 | [L3709](L3709-out-removes-what-the-run-was-given.md) | `--out` still removes files that the run was given | fixed |
-| [L3761](L3761-a-test-that-gave-way-loses-its-logs.md) | A test that gave way to urgent work loses logs when it is stopped | open |
+| [L3761](L3761-a-test-that-gave-way-loses-its-logs.md) | A test that gave way to urgent work loses logs when it is stopped | fixed |
 | [L3762](L3762-a-lead-of-the-last-release-drops-shown-text.md) | During an upgrade, a lead of 0.7.0 drops the middle of text that an upgraded one had shown | open |
 | [L3764](L3764-a-verified-run-that-loses-its-lead-keeps-no-running-test.md) | A run with `--verify` that lost its lead at a cancel kept nothing of its running tests | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
@@ -235,8 +235,8 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3101](W3101-a-select-that-hangs-over.md) | A model sleeps through a select that hangs over, or through a write past a member | fixed for selects and for members of `rootp`; W3560 is left |
 | [W3102](W3102-skipping-and-forks.md) | Skipping hides a parent's conflict, crashes after a child deleted the model, and aborts for padding | fixed |
 | [W3103](W3103-inline-forks-break-two-rules.md) | One program gives three hashes, by whether a fork ran inline | fixed |
-| [W3104](W3104-a-waiver-hides-a-later-failure.md) | A waiver or an excuse hid a later error, crash, hang or wrong result | fixed for one stream; W3740 is left |
-| [W3105](W3105-the-gate-is-green-for-a-new-bug.md) | `--fail-on new` was green for a new bug, and red for an old one in another folder | fixed for the cases below; W3570 and W3740 are left |
+| [W3104](W3104-a-waiver-hides-a-later-failure.md) | A waiver or an excuse hid a later error, crash, hang or wrong result | fixed |
+| [W3105](W3105-the-gate-is-green-for-a-new-bug.md) | `--fail-on new` was green for a new bug, and red for an old one in another folder | fixed for the cases below; W3570 is left |
 | [W3106](W3106-runs-and-tests-are-compared-with-the-wrong-ones.md) | Runs and tests were compared with the wrong ones | open |
 | [W3107](W3107-a-simulator-fails-and-its-test-passes.md) | A simulator fails, and its test passes | open |
 | [W3108](W3108-a-pass-that-is-no-evidence.md) | `pass` is met by the wrong text, a checker is cut off, and a refused job leaves its night green | open |
@@ -253,16 +253,16 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3119](W3119-timeout-after-exec-replays-otherwise.md) | A command that times out just after `exec` replays to another hash | fixed |
 | [W3120](W3120-a-shift-of-16-bits-is-refused.md) | A bench or a command with a shift between two registers of 16 bits cannot run | fixed |
 | [W3121](W3121-sound-commands-fail.md) | Sound commands fail on old and new C libraries, under QEMU, and in waits | open |
-| [W3122](W3122-the-end-is-another-cycle.md) | `--end` is another cycle than the error's | open |
-| [W3123](W3123-why-and-diff-blame-the-wrong-things.md) | `why` and `diff` blame sound registers, miss an output, and name the wrong files | open |
-| [W3124](W3124-blame-names-the-wrong-writer.md) | `blame` and a reverse watchpoint name the wrong line, time or writer | open |
+| [W3122](W3122-the-end-is-another-cycle.md) | `--end` is another cycle than the error's | fixed |
+| [W3123](W3123-why-and-diff-blame-the-wrong-things.md) | `why` and `diff` blame sound registers, miss an output, and name the wrong files | fixed |
+| [W3124](W3124-blame-names-the-wrong-writer.md) | `blame` and a reverse watchpoint name the wrong line, time or writer | fixed |
 | [W3125](W3125-history-and-new-are-wrong.md) | History and "new" were wrong after a waiver, a missing night, an import, a rerun or a second submission | fixed |
 | [W3126](W3126-what-is-shown-of-a-running-job-goes-back.md) | What is shown of a running job was false, went back or was stale | partly fixed |
 | [W3127](W3127-a-cancel-of-one-test-is-denied-or-forgotten.md) | `cancel --task` said that a running test had ended, or was forgotten by an abort | fixed |
 | [W3128](W3128-the-page-shows-wrong-verdicts.md) | The page shows waived and cancelled tests as failed, and old history as current | open |
 | [W3500](W3500-clock-gives-few-seeds.md) | A command's clock gives only 3,600 seeds, so different seeds are one simulation | fixed |
 | [W3501](W3501-a-call-that-evaluates-its-own-model.md) | With skipping, a DPI call that evaluates its own model gives wrong values | fixed |
-| [W3547](W3547-a-stopped-tests-mapped-file-is-stale.md) | A stopped bench's mapped file lacks what was written through the mapping | partly fixed |
+| [W3547](W3547-a-stopped-tests-mapped-file-is-stale.md) | A stopped bench's mapped file lacks what was written through the mapping | fixed |
 | [W3560](W3560-a-write-past-a-kept-pointer.md) | A model sleeps through a bench's write past a kept pointer to an array or a port | open |
 | [W3570](W3570-a-failure-in-plain-words-beside-an-old-one.md) | The gate misses a checker's new failure in plain words, beside an old one | open |
 | [W3590](W3590-earlier-work-changes-a-clocks-seed.md) | A test that seeds itself from the clock gets another stimulus when the work before that changes | open |
@@ -282,12 +282,12 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3708](W3708-a-driver-that-logs-loads-a-stale-module.md) | A driver that reads the time loads a stale module after seconds of work | open |
 | [W3723](W3723-no-cause-is-shown-in-place-of-a-cause.md) | `tine ls` shows a diagnosis with no cause in place of one with a cause | fixed |
 | [W3725](W3725-an-exported-test-runs-on-zeros.md) | An exported test runs on zeros, if it fails without printing what it read | fixed |
-| [W3740](W3740-a-known-error-hides-a-later-failure-on-the-other-stream.md) | A waived or old error hides a later failure on the other stream | open |
+| [W3740](W3740-a-known-error-hides-a-later-failure-on-the-other-stream.md) | A waived or old error hides a later failure on the other stream | fixed |
 | [W3741](W3741-a-waived-icarus-error-hides-a-later-stop.md) | A waived or excused `$error` hides Icarus's later `$stop` or status | fixed |
 | [W3743](W3743-a-killed-simulator-passes-behind-a-pipe.md) | A simulator that is killed behind a pipe passes | fixed |
 | [W3746](W3746-forgotten-files-are-judged-by-the-spelling-of-their-names.md) | Forgotten files in the list's folder are missed, and `remove_all` fails a sound bench | open |
 | [W3747](W3747-a-job-refused-for-a-flag-leaves-its-night-green.md) | A job that is refused for a flag leaves its night green, and an empty retry turns it red | fixed |
-| [W3748](W3748-pass-is-met-by-an-old-log-that-is-appended-to.md) | `pass` is met by the log of an earlier plain run | open |
+| [W3748](W3748-pass-is-met-by-an-old-log-that-is-appended-to.md) | `pass` is met by the log of an earlier plain run | fixed |
 | [W3749](W3749-a-stop-passes-if-vvp-writes-to-a-judged-log.md) | Icarus's `$stop` passes if `vvp` writes to a file of `logs` | fixed |
 | [W3750](W3750-a-seed-that-only-names-vvps-log-counts.md) | A seed that only names `vvp`'s own log counts | fixed |
 | [W3751](W3751-an-aborted-run-sends-the-gate-back-to-an-older-baseline.md) | An aborted run sends the gate back to an older baseline | fixed |
@@ -295,6 +295,14 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [W3785](W3785-a-fixed-mapping-counts-twice.md) | A limit counts both a `MAP_FIXED` mapping and what it replaces | fixed |
 | [W3786](W3786-a-switch-passes-the-guard.md) | After a `switch`, a command's `rdrand` and `cpuid` run on the host | fixed |
 | [W3787](W3787-java-cannot-open-a-udp-socket.md) | Java cannot open a UDP socket in a command | fixed |
+| [W3940](W3940-a-known-error-still-hides-a-later-status.md) | A known error still hides a simulator's later status | fixed |
+| [W3941](W3941-the-checker-of-a-silent-bench-is-not-waited-for.md) | The checker of a silent bench is not waited for | fixed |
+| [W3942](W3942-a-stop-passes-if-its-log-has-another-name.md) | A `$stop` passes if its log has another name | fixed |
+| [W3943](W3943-timeout-of-vvp-without-n-passes.md) | `timeout` of `vvp` without `-n` passes | fixed |
+| [W3944](W3944-more-seeds-that-only-name-an-output.md) | More seeds that only name an output | fixed |
+| [W3946](W3946-a-linked-folder-is-not-packed-after-make-clean.md) | A linked folder is not packed after `make clean` | fixed |
+| [W3949](W3949-three-refusals-leave-the-night-green.md) | Three refusals leave the night green | fixed |
+| [W3952](W3952-chmod-unmarks-a-withheld-file.md) | `chmod` unmarks a withheld file | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -330,13 +338,16 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [S2251](S2251-a-scratch-array-keeps-its-readers-awake.md) | An array that was cleared and then set kept all its readers awake | fixed |
 | [S2252](S2252-tracing-exposes-every-array.md) | With `--trace`, a model could be slower than its ordinary build | fixed |
 | [S3201](S3201-private-files-are-shared-with-a-run.md) | A list's private files are saved with its run, for its group | fixed |
-| [S3202](S3202-diagnoses-and-exports-show-too-much.md) | A kept diagnosis shows hidden runs, and an export of one test has the other tests' files | fixed for diagnoses, and for runs of a whole list; S3720 is left |
+| [S3202](S3202-diagnoses-and-exports-show-too-much.md) | A kept diagnosis shows hidden runs, and an export of one test has the other tests' files | fixed |
 | [S3203](S3203-a-pool-is-given-every-users-jobs.md) | A pool is given every user's jobs, and two other borders are open | open |
 | [S3526](S3526-an-excerpt-outlasts-its-purged-run.md) | A run that expires and is purged lives on in its excerpt | fixed |
 | [S3701](S3701-a-closed-folder-is-shared.md) | Files in a folder of mode 700 are shared with the group, and links now pull them in | fixed |
-| [S3720](S3720-an-export-has-the-files-of-tests-that-were-left-out.md) | An export of one test has the files of the tests that its run left out | open |
+| [S3720](S3720-an-export-has-the-files-of-tests-that-were-left-out.md) | An export of one test has the files of the tests that its run left out | fixed |
 | [S3721](S3721-a-diagnosis-ignores-assign.md) | Who sees a diagnosis does not follow `assign` | fixed |
 | [S3724](S3724-an-excerpt-outlasts-its-run-after-recover.md) | After etcd has been started over, a purged run lives on in its excerpt | fixed |
+| [S3947](S3947-an-image-made-inside-a-closed-folder-is-shared.md) | An image that is made inside a closed folder is shared | fixed |
+| [S3948](S3948-private-included-and-live-files-are-shared.md) | Private included and live files are shared | fixed |
+| [S3951](S3951-a-restored-diagnosis-undoes-assign.md) | A restored diagnosis undoes `assign` | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -441,18 +452,18 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H963](H963-a-job-is-blamed-for-the-holes-of-others.md) | A job that fits alone was aborted for the holes that others had left in the heap | fixed |
 | [H2150](H2150-the-simulator-blames-a-submission-that-meets-a-restore.md) | A job that is being submitted while etcd is restored is "aborted needlessly" | dismissed |
 | [H2151](H2151-a-slow-accountant-collects-a-backlog.md) | A slow accountant collects a backlog, which outlasts the overload | fixed |
-| [H2500](H2500-the-first-start-is-quadratic.md) | The first start of a large cluster is quadratic | open |
-| [H2501](H2501-a-silent-rack-holds-up-listings.md) | A silent rack holds up listings for two minutes | open |
+| [H2500](H2500-the-first-start-is-quadratic.md) | The first start of a large cluster is quadratic | fixed |
+| [H2501](H2501-a-silent-rack-holds-up-listings.md) | A silent rack holds up listings for two minutes | fixed |
 | [H2502](H2502-a-new-lead-passes-its-memory-with-a-large-log.md) | A job that was started again for holes in the heap took its next lead past `--memory` | fixed |
 | [H2503](H2503-word-of-a-checkpoint-names-no-task.md) | Word of a checkpoint that named no task was read out of bounds | fixed |
-| [H3301](H3301-cancelling-tests-aborts-their-list.md) | Cancelling one test that forks, or many that hang, aborts the whole list | open |
+| [H3301](H3301-cancelling-tests-aborts-their-list.md) | Cancelling one test that forks, or many that hang, aborts the whole list | fixed |
 | [H3302](H3302-dead-data-aborts-the-night.md) | Deleted files, saved logs, an image's pages and holes are never freed | open |
 | [H3303](H3303-tests-are-placed-and-charged-wrongly.md) | Tests go to nodes that are too small, stop each other, or are charged for shared pages | open |
 | [H3304](H3304-a-half-working-transient-node-stalls-jobs.md) | A transient node that half works stalls jobs | open |
 | [H3305](H3305-follow-goes-deaf-and-a-step-does-not-open.md) | `logs --follow` goes deaf after an outage, and `debug --step` does not open an optimised program | open |
 | [H3306](H3306-costs-that-grow-as-a-product.md) | Some costs grow as a product | fixed |
 | [H3307](H3307-a-warning-signal-ends-a-night-under-slurm.md) | A warning signal ended a night under `tine-slurm`, and the last job of an array took its siblings' hosts | fixed |
-| [H3520](H3520-upgraded-clients-cannot-run-commands.md) | Once the clients are upgraded, lists of commands are refused until `finish-upgrade` | open |
+| [H3520](H3520-upgraded-clients-cannot-run-commands.md) | Once the clients are upgraded, lists of commands are refused until `finish-upgrade` | fixed |
 | [H3522](H3522-a-full-local-cluster-cannot-start.md) | A cluster on this host cannot be started once its disk is full | open |
 | [H3524](H3524-a-late-backup-needs-large-disks.md) | A backup from after a run's files expired needs room for the whole run on each of three disks | open |
 | [H3527](H3527-drain-gives-a-seat-to-a-full-node.md) | `drain` gives a working member's seat to a full node | open |
@@ -467,6 +478,7 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [H3782](H3782-stacks-under-a-limit-are-quadratic.md) | Under `ulimit -v` or `ulimit -d`, many mappings still cost a product | fixed |
 | [H3783](H3783-a-core-of-a-sparse-memory.md) | A core of a sparse memory | open |
 | [H3784](H3784-a-small-tcp-buffer-deadlocks.md) | Small TCP buffers that are set after connecting hold less than on Linux | fixed |
+| [H4000](H4000-a-tree-over-spilled-data-on-a-small-node.md) | A tree over spilled data is now and then aborted on a node of 64 MiB | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -543,15 +555,16 @@ Its page also names the file of a test that is marked `xfail`, with a reason tha
 | [B2300](B2300-an-install-ships-what-the-examples-left.md) | An install shipped what the examples had left | fixed |
 | [B2401](B2401-a-run-with-nodes-has-another-user.md) | A run of `tine run --nodes` was kept under another user | fixed |
 | [B3401](B3401-a-running-job-counts-as-short-after-a-restart.md) | `runs_short_of_copies` stayed above 0 after a harmless restart | fixed |
-| [B3521](B3521-finish-upgrade-passes-over-transient-nodes.md) | `finish-upgrade` passes over transient nodes of the earlier release | open |
+| [B3521](B3521-finish-upgrade-passes-over-transient-nodes.md) | `finish-upgrade` passes over transient nodes of the earlier release | fixed |
 | [B3523](B3523-some-passing-tests-files-never-expire.md) | Some passing tests' files never expire | open |
 | [B3525](B3525-an-interrupted-write-leaves-a-draft.md) | An interrupted backup or image leaves a hidden file of its size | partly fixed |
 | [B3610](B3610-a-late-message-revives-a-run-that-has-ended.md) | A late message made a lead take up a run that had ended | fixed |
 | [B3635](B3635-some-sound-flows-fail-by-name.md) | Some sound flows fail, by name | open |
 | [B3703](B3703-out-cannot-replace-its-own-read-only-file.md) | A user other than root cannot get an output over a read-only one that `--out` delivered | fixed |
 | [B3742](B3742-a-left-watchdog-fires-in-a-loop-over-a-pipe.md) | A sleeping watchdog or server that holds an ended pipe fails a sound test | fixed |
-| [B3744](B3744-the-gate-is-red-for-old-failures-after-the-upgrade.md) | After the upgrade, the gate is red for unchanged failures | open |
+| [B3744](B3744-the-gate-is-red-for-old-failures-after-the-upgrade.md) | After the upgrade, the gate is red for unchanged failures | fixed |
 | [B3745](B3745-ghdls-analysis-is-taken-for-the-simulation.md) | `ghdl -a` is taken for the simulation, and a sound list is refused | fixed |
+| [B3945](B3945-a-watchdog-fires-after-break.md) | A watchdog fires after `break` | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

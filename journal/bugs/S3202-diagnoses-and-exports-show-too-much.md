@@ -1,6 +1,6 @@
 # S3202: a kept diagnosis shows hidden runs, and an export of one test has the other tests' files
 
-**Status:** fixed for diagnoses, and for runs of a whole list; S3720 is left
+**Status:** fixed
 
 **Found by:** an independent tester of the operator's tools.
 
