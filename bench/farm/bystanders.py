@@ -6,10 +6,8 @@ The cluster needs the users user0 to user19.
 
 import argparse
 import concurrent.futures
-import dataclasses
 import functools
 import itertools
-import json
 import signal
 import tempfile
 import threading
@@ -28,8 +26,12 @@ def main() -> None:
     options = parser.parse_args()
     done = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: done.set())
-    with tempfile.TemporaryDirectory(prefix="tine-bystanders-") as folder, ClusterClient(folder, options.cluster) as cluster:
-        crowd, submitted = Crowd(cluster), {}
+    with (
+        tempfile.TemporaryDirectory(prefix="tine-bystanders-") as folder,
+        ClusterClient(folder, options.cluster) as cluster,
+        options.record.open("w", buffering=1) as record,
+    ):
+        crowd, submitted = Crowd(cluster, record), {}
 
         def submit(number: int) -> None:
             submitted[number] = crowd.tine(number, "submit", *crowd.tiny_job(number)).strip()
@@ -38,7 +40,6 @@ def main() -> None:
         with concurrent.futures.ThreadPoolExecutor(len(acts) * PATIENCE_S) as pool:
             numbers = itertools.takewhile(lambda _: not done.wait(PERIOD_S), itertools.count())
             sent = [pool.submit(crowd.timed, kind, functools.partial(act, number)) for number in numbers for kind, act in acts.items()]
-        options.record.write_text("".join(json.dumps(dataclasses.asdict(request)) + "\n" for request in crowd.requests))
         for each in sent:
             each.result()
         say(describe(crowd.requests))
