@@ -1130,14 +1130,14 @@ An independent tester of the last 30 fixes before 56e2a1e5 was their second read
 
 | Change | Verdict |
 |---|---|
-| `test_runs_are_listed_while_a_rack_is_silent` gave way to `test_a_listing_visits_none_of_the_many_runs_whose_leads_are_silent` and `Overload.ARackThatFallsSilent...` | It needed 1,000 nodes, had never been run on them, and had no running jobs, which are the cause. The new ones run in CI. The first was seen to fail without the fix |
-| `Shown.OutlastsAnyTwoDisksAmidFullOnesAndChangesOfLead` stops where an abort has shown nothing and is not acknowledged | It was wrong to demand that such a record, on the only two disks with room, outlast both. Seed 14 failed so before these changes, and seed 6 with them. It demands the same of all that was shown or acknowledged |
+| `test_runs_are_listed_while_a_rack_is_silent` gave way to `test_a_listing_visits_none_of_the_many_runs_whose_leads_are_silent` and `Overload.ARackThatFallsSilent...` | It needed 1,000 nodes, had never been run on them, and had no running jobs, which are the cause. The new ones run in CI. The first was seen to fail without the fix. But **weaker**, so the old one is back: see below |
+| `Shown.OutlastsAnyTwoDisksAmidFullOnesAndChangesOfLead` stops where an abort has shown nothing and is not acknowledged | It was wrong to demand that such a record, on the only two disks with room, outlast both. Seed 14 failed so before these changes, and seed 6 with them. But **weaker** than that reason allows, and since mended: see below |
 | `test_a_first_start_costs_etcd_little_for_each_node` is gone | It only ran a disabled unit test, which now runs as it is |
 | `test_an_upgrade_is_not_finished_while_a_transient_node_runs_the_earlier_release` is no longer expected to fail | It now also demands the exit code and the reason |
 
 `SlowNodes.ALongTaskMovesOnFromItsCheckpointWhetherOrNotShortOnesAreWaiting` no longer tells its node that it is slow, since the simulator now [measures that](slow-machines.md). Its job must end within 303 to 310 s, where it was 310 to 325. That is stricter; the lower bound only shows that a long task began on the slow node.
 
-The fixes of W3122 and W3123 changed these. They await a second reader.
+The fixes of W3122 and W3123 changed these. A second reader found the clock's test weaker, [as below](#from-56e2a1e5-to-15177505-by-a-second-reader), and the other tests as strict or stricter. That reader gave no verdict on the walkthrough.
 
 | Change | Why |
 |---|---|
@@ -1147,3 +1147,28 @@ The fixes of W3122 and W3123 changed these. They await a second reader.
 | `first_error_test.cc` is gone | It tested the reading of times from text |
 | The walkthrough in `docs/debugging.md` asks for `tb.dut.load_data` and is answered, and its waveform has 12 signals | A scope has its outputs |
 | `test_a_reverse_watchpoint_from_a_step_stops_at_that_join` also goes forwards again | Stricter |
+
+## From 56e2a1e5 to 15177505, by a second reader
+
+A second reader read each change to a test in those commits, and ran none. **Seven changes were weaker**, and two of those were to fault tests. Each was restored as the reader asked. Six then passed, and the one of 1,000 nodes was not run.
+
+| Change | Why it was weaker | What it is now |
+|---|---|---|
+| `Shown.OutlastsAnyTwoDisksAmidFullOnesAndChangesOfLead`, a fault test | No abort counts as acknowledged. So it passed over every settled abort that had shown nothing, even one with three holders, and never read it | Only such an abort with too few holders is spared the loss of two disks. Every run is read, and compared with the whole run |
+| `test_runs_are_listed_while_a_rack_is_silent`, a fault test, was deleted | Neither new test lists runs while members of etcd are silent | It is back beside them, and no longer expected to fail. It needs `TINE_TEST_THOUSAND_NODES=1` and the whole of a large host, and **has never been run** |
+| `Cache.CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain` reads its copies | It did not read the one that came again, and an unread copy outlasts read ones anyway | It reads that one too |
+| `test_a_failure_that_depends_on_the_clock_gets_no_cause` | Its new bench is right, but any "unknown" passed | The summary must name the clock again |
+| `island_scan_test.cc` gave way to `gather_scan_test.cc` | `AnArrayIsNoIsland` lost its close pairs of misses, and the array's far end | It is back as it was |
+| `Lead.OnlyShortTasksWhoseSiblingsHaveWaitedGiveUpTheirSlotsAtOnce` | Its case of 8 MiB was reversed by design, and no test had the bound that took its place | `Lead.StartsATaskBesideOnlyOneThatWaitsForEachSlotWhileItsLinksAreFull` has that bound, at 255 and 256 blobs |
+| `Companions.OnlyTheLatestHeadsAreRemembered...` | The first head had to be forgotten within 10,000, where it was 1,000. The bound is now 1 MiB, or 6,553 heads | Within 6,600 |
+
+The reader found the rest as strict, or stricter. These had no row:
+
+| Change | Verdict |
+|---|---|
+| The other cases of `island_scan_test.cc`, now in `gather_scan_test.cc` | Two moved with the same numbers. `ReadingOneBlockOfEachLargeIslandFetchesNoMore` was split, and its second miss is on a fresh scan: within a walk, that [no longer brings the whole piece](shuffles.md). As strict for what the design keeps |
+| The fixture of `FetchesTest` has counters, and an optional location | The old cases get the same answers |
+| The scheduler's simulator measures slowness, and hands over a run whose root crawls | No check, seed or fault was removed, and the lead does the same |
+| `test_an_upgraded_client_can_run_commands...` and three tests of `tine why` are no longer expected to fail | As strict or stricter. A new expected failure shows the rest of W3630 |
+
+A tester noted that 01eb363d took an assertion out of the new `SlowHolders.EvenIfTheHolderIsTheLead`: that the job ends sooner when a slow lead's data is made again. It was tried again, and **does not hold**: the job takes 2.80 simulated seconds, and 2.75 if it waits. So it stays out, and that test shows only that the data is made again.

@@ -24,6 +24,9 @@ An open bug has a test that is expected to fail. These have none, so they are no
 | A cluster's own refusal, as for a quota, may leave its night green | An independent tester of recent fixes | It was not tried |
 | `--input-log` of a private run may give its live values to a shared one | From reading, for [S3948](bugs/S3948-private-included-and-live-files-are-shared.md) | A test |
 | In an export of one test, `stat` shows another mode for a withheld file, so a test that chooses by that may take another path to the same verdict and outputs | From reading, for [W3952](bugs/W3952-chmod-unmarks-a-withheld-file.md) | A test |
+| If a lead dies between saving a test's files and logging its cancel, the test runs again. At a later cancel or abort, a small file that it has rewritten in place, or cut, keeps its old bytes beside newer logs | From reading only, by a second reader of [the endings](endings.md) | A kill at that moment. Those bytes were never shown. `ShownText` could prefer a parting look that is complete and not old |
+| While an abort waits for room, `tine rm` lets it end with less or with no results, so a restore from the bin lacks what was shown | From reading only, beside [L3636](bugs/L3636-rm-gives-up-text-that-absent-nodes-have.md) | A test. Only a purge should end those waits, as it does for absent holders |
+| No test loses a node after a lead has begun to retire its old rounds' blocks at once | [shuffles.md](shuffles.md) | That test. No failure has been seen |
 
 ## A wait, an abort or an error
 
@@ -41,3 +44,6 @@ An open bug has a test that is expected to fail. These have none, so they are no
 | In Java, connecting, sending on and disconnecting a `DatagramSocket` throws "Protocol not available" | An independent tester of recent fixes | A test. 0.7.0 does it too |
 | `ghdl -r --help` in a script fails its test, which 0.7.0 passed | An independent tester of recent fixes | A test |
 | `--out` ends with "Not a directory" if an output turns from a file into a folder, and the old file was an input | An independent tester of recent fixes | A test |
+| An abort's memory grows with every test that was ever stopped, since `TestsOnNode::left_` is never erased. Each node gives up to 256 KiB for each, even one that has since ended, and 96 MiB in all. So 10,000 preempted tests with long logs could bring a lead 2.5 GiB. It came with [the sealing of stopped tests' files](endings.md) | From reading only, by a second reader | A test, and a lead that names the tests that it still lacks. To erase at a result is not enough: it misses a test that ends on another node, and loses its logs if the result never reaches a lead |
+| With a lead at a quarter of its speed, a job of 40 GB had one task unfinished when it was cancelled after 70 s | [slow-machines.md](slow-machines.md) | It was an intermediate build of the new fetching, and no log was kept. So it is not known whether that task was slow or stuck |
+| On 1,000 nodes, `ls` once stayed partial for 170 s while a second machine with an index lost connections | [control-at-scale.md](control-at-scale.md) | A deputy is now asked as well, which has not been tried against such a machine |

@@ -77,7 +77,7 @@ def test_a_failure_that_depends_on_the_clock_gets_no_cause(tine, tmp_path):
         while verdicts(tine, run := night(tine, tmp_path, build, arguments=["+flaky"]))["random-13"] != wanted:
             tine.check("rm", run)
     answer = why(tine, run, "random-13", code=1)
-    assert cause(answer) == ("unknown", None, None), answer
+    assert cause(answer) == ("unknown", None, None) and "the clock" in answer["summary"], answer
 
 
 def test_an_error_with_a_time_stamp_has_a_cause_once_its_trials_have_been_repeated(tine, tmp_path):

@@ -1,8 +1,11 @@
-"""What showed on a thousand nodes, on a few."""
+"""What showed on a thousand nodes."""
 
 import os
 import re
 import signal
+import statistics
+
+import pytest
 
 from harness import build
 from harness.cluster import latest_lead
@@ -40,3 +43,20 @@ def test_a_listing_visits_none_of_the_many_runs_whose_leads_are_silent(start_clu
 
     wait_until(lambda: unread() == {run for run, lead in leads.items() if lead in silent}, "just those runs are said to be unread")
     assert cluster("ls", "--failed").code == 4
+
+
+@pytest.mark.skipif(
+    not os.environ.get("TINE_TEST_THOUSAND_NODES") or os.cpu_count() < 32, reason="it takes the whole of a large host"
+)
+def test_runs_are_listed_while_a_rack_is_silent(start_cluster):
+    count, people = 1000, 64
+    cluster = start_cluster(count, "--slots", 1, "--memory", "128M", "--racks", ",".join("abcde"[i % 5] for i in range(count)))
+    run = cluster.run(build.BUILD / "examples/hello").result["run"]
+    nodes = cluster.nodes()
+    rack = statistics.mode(node["rack"] for node in nodes if node["etcd"])
+    for node in nodes:
+        if node["rack"] == rack:
+            os.killpg(node["pid"], signal.SIGSTOP)
+    for listing in [cluster.start("ls", "--json") for _ in range(people)]:
+        outcome = listing.wait(timeout_s=60)
+        assert outcome.code == 0 and run in outcome.stdout, outcome

@@ -141,11 +141,14 @@ TEST(Shown, OutlastsAnyTwoDisksAmidFullOnesAndChangesOfLead) {
     cluster.RunFor(15s);
     if (free_bytes == 0) siege.Cancel();
     cluster.RunFor(15s);
-    // An abort that has shown nothing does not wait for a third disk. It is then not acknowledged, and nothing is owed.
+    // An abort that has shown nothing does not wait for a third disk. So its record may have only these two.
     const RunEntry entry = siege.run().entry();
     const bool has_shown = siege.run().shown_bytes() > 0 || siege.run().shown_verdicts() > 0;
-    if (!has_shown && entry.stage == RunStage::kSettled && !entry.acknowledged()) return;
-    for (const NodeId node : nodes | std::views::take(2)) scenario.Empty(node);
+    const bool is_short =
+        std::ranges::any_of(entry.parts, [](const auto& part) { return part.holders.size() < kCopies; });
+    if (has_shown || entry.stage != RunStage::kSettled || !is_short) {
+      for (const NodeId node : nodes | std::views::take(2)) scenario.Empty(node);
+    }
     siege.Cancel();
     cluster.RunFor(5s);
     for (const NodeId node : nodes) cluster.disk(node).set_free_bytes(std::nullopt);

@@ -150,10 +150,9 @@ TEST(Companions, OnlyTheLatestHeadsAreRememberedAndNoneIsItsOwnCompanion) {
   Cache cache(64 << 20, testing::TempDir());
   const std::unique_ptr<RunCache> run = cache.OpenRun().value();
   Companions companions(*run);
-  for (unsigned head = 0; head < 10'000; ++head)
-    companions.Add(HashOf(head), std::vector{HashOf(head), HashOf(50'000)});
+  for (unsigned head = 0; head < 6600; ++head) companions.Add(HashOf(head), std::vector{HashOf(head), HashOf(50'000)});
   EXPECT_TRUE(companions.Of(HashOf(0)).empty());
-  EXPECT_EQ(companions.Of(HashOf(9999)), std::vector{HashOf(50'000)});
+  EXPECT_EQ(companions.Of(HashOf(6599)), std::vector{HashOf(50'000)});
 }
 
 }  // namespace

@@ -109,6 +109,34 @@ TEST_F(Lead, OnlyShortTasksWhoseSiblingsHaveWaitedGiveUpTheirSlotsAtOnce) {
   EXPECT_FALSE(after_ten(5s, 4s, 1 << 20));
 }
 
+TEST_F(Lead, StartsATaskBesideOnlyOneThatWaitsForEachSlotWhileItsLinksAreFull) {
+  Fork(100);
+  ReportFrom(kWorker, 99, AnswerOf("made"));
+  Await(0, 100);
+  std::vector<StartAttempt> started = Take<StartAttempt>();
+  for (int i = 0; i < 10; ++i) {
+    scheduler_.Finish(started.at(0).id, AnswerOf("done"), {.wall = 50ms, .data = {8 << 20, 40ms}});
+    Await(0, 100);
+    started = Take<StartAttempt>();
+  }
+  ASSERT_TRUE(started.at(0).waits_often);
+  int waiting = 0;
+  const auto let_all_wait = [&] {
+    for (; !started.empty(); started = Take<StartAttempt>(), ++waiting) scheduler_.SetFetching(started[0].id, true);
+  };
+  const auto hash_of = [](int blob) { return HashBytes(AsBytes(std::to_string(blob))); };
+
+  for (int blob = 0; blob < 256; ++blob) scheduler_.Fetch(kRun, {hash_of(blob), fork_->ChildId(99)});
+  let_all_wait();
+  EXPECT_EQ(waiting, 1 + 1);
+
+  scheduler_.OnBlobStored(kRun, hash_of(0));
+  Pass(10ms);
+  started = Take<StartAttempt>();
+  let_all_wait();
+  EXPECT_EQ(waiting, 5 + 1);
+}
+
 TEST_F(Lead, TellsAWorkerWhichOfItsTasksAJoinIsWaitingFor) {
   Fork(100);
   const auto reply_to = [&](NodeId node, auto body) {

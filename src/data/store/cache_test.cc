@@ -141,6 +141,7 @@ TEST(Cache, CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain) {
   scan();
   ASSERT_FALSE(run->Contains(hot));
   ASSERT_TRUE(run->PutCopy(Numbered(0)));
+  ASSERT_TRUE(run->Find(hot));
   scan();
   EXPECT_TRUE(run->Contains(hot));
 }

@@ -143,6 +143,12 @@ TEST_F(GatherScanTest, AnArrayOfOneMakerHasNoPieces) {
   EXPECT_EQ(fetched_, touched_);
 }
 
+TEST_F(GatherScanTest, AnArrayIsNoIsland) {
+  Make(1, 5000);
+  for (const std::uint32_t block : {0, 2, 4999, 4997, 2500, 2503}) Touch(At(0, block));
+  EXPECT_EQ(fetched_.size(), 6);
+}
+
 // Against a division made in one pass, whichever block is asked for first.
 TEST_F(GatherScanTest, PiecesAreTheSameFromAnyOfTheirBlocks) {
   for (std::uint32_t seed = 0; seed < 50; ++seed) {
