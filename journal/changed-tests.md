@@ -1169,6 +1169,6 @@ The reader found the rest as strict, or stricter. These had no row:
 | The other cases of `island_scan_test.cc`, now in `gather_scan_test.cc` | Two moved with the same numbers. `ReadingOneBlockOfEachLargeIslandFetchesNoMore` was split, and its second miss is on a fresh scan: within a walk, that [no longer brings the whole piece](shuffles.md). As strict for what the design keeps |
 | The fixture of `FetchesTest` has counters, and an optional location | The old cases get the same answers |
 | The scheduler's simulator measures slowness, and hands over a run whose root crawls | No check, seed or fault was removed, and the lead does the same |
-| `test_an_upgraded_client_can_run_commands...` and three tests of `tine why` are no longer expected to fail | As strict or stricter. A new expected failure shows the rest of W3630 |
+| `test_an_upgraded_client_can_run_commands...` and three tests of debugging are no longer expected to fail | As strict or stricter. A new expected failure shows the rest of W3630 |
 
 A tester noted that 01eb363d took an assertion out of the new `SlowHolders.EvenIfTheHolderIsTheLead`: that the job ends sooner when a slow lead's data is made again. It was tried again, and **does not hold**: the job takes 2.80 simulated seconds, and 2.75 if it waits. So it stays out, and that test shows only that the data is made again.
