@@ -1157,7 +1157,7 @@ A second reader read each change to a test in those commits, and ran none. **Sev
 | `Shown.OutlastsAnyTwoDisksAmidFullOnesAndChangesOfLead`, a fault test | No abort counts as acknowledged. So it passed over every settled abort that had shown nothing, even one with three holders, and never read it | Only such an abort with too few holders is spared the loss of two disks. Every run is read, and compared with the whole run |
 | `test_runs_are_listed_while_a_rack_is_silent`, a fault test, was deleted | Neither new test lists runs while members of etcd are silent | It is back beside them, and no longer expected to fail. It needs `TINE_TEST_THOUSAND_NODES=1` and the whole of a large host, and **has never been run** |
 | `Cache.CopiesThatAreReadOnceDoNotPushOutThoseThatWereWantedAgain` reads its copies | It did not read the one that came again, and an unread copy outlasts read ones anyway | It reads that one too |
-| `test_a_failure_that_depends_on_the_clock_gets_no_cause` | Its new bench is right, but any "unknown" passed | The summary must name the clock again |
+| `test_a_failure_that_depends_on_the_clock_gets_no_cause` | Its new bench is right, but any "unknown" passed | The summary must name the clock again. That alone failed 7 of 40 runs: the first night's other seed could fail, so there was no good run, and the summary said so. Each night's seeds must now agree. That change of its set-up has had no second reader |
 | `island_scan_test.cc` gave way to `gather_scan_test.cc` | `AnArrayIsNoIsland` lost its close pairs of misses, and the array's far end | It is back as it was |
 | `Lead.OnlyShortTasksWhoseSiblingsHaveWaitedGiveUpTheirSlotsAtOnce` | Its case of 8 MiB was reversed by design, and no test had the bound that took its place | `Lead.StartsATaskBesideOnlyOneThatWaitsForEachSlotWhileItsLinksAreFull` has that bound, at 255 and 256 blobs |
 | `Companions.OnlyTheLatestHeadsAreRemembered...` | The first head had to be forgotten within 10,000, where it was 1,000. The bound is now 1 MiB, or 6,553 heads | Within 6,600 |

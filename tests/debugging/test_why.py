@@ -74,7 +74,8 @@ def test_another_error_on_the_old_program_is_quoted_and_names_no_build(tine, tmp
 def test_a_failure_that_depends_on_the_clock_gets_no_cause(tine, tmp_path):
     """Each build fails half of the time. To name a cause, 14 trials would have to fall out just so."""
     for build, wanted in (GOOD, "passed"), (ALSO_GOOD, "failed"):
-        while verdicts(tine, run := night(tine, tmp_path, build, arguments=["+flaky"]))["random-13"] != wanted:
+        # A run is good only if both seeds passed.
+        while set(verdicts(tine, run := night(tine, tmp_path, build, arguments=["+flaky"])).values()) != {wanted}:
             tine.check("rm", run)
     answer = why(tine, run, "random-13", code=1)
     assert cause(answer) == ("unknown", None, None) and "the clock" in answer["summary"], answer
