@@ -1,6 +1,6 @@
 # Where the time goes
 
-Both main jobs, at the release 0.7.0 (f1de0823). **The night takes 1.45 times its limit, and half of the loss is its tail. The job of 200 GB takes four times its limit, and mostly waits for data.**
+[The last section](#after-the-work-on-the-wire) has the table after the work on the wire. The rest is of both main jobs before it, at the release 0.7.0 (f1de0823). **The night takes 1.45 times its limit, and half of the loss is its tail. The job of 200 GB takes four times its limit, and mostly waits for data.**
 Each figure is from one run, on virtual machines whose hosts withhold part of their time, and whose traffic goes through tunnels that use their cores. Every answer was right.
 
 ## The night
@@ -117,6 +117,74 @@ The steps are [the manual's](../docs/scale.md#measuring-your-own-machines), with
 - The last tests were matched to their machines by the nodes' logs, or else by when each sandbox began and ended, and by its processor time.
 - In the first night's native run, two machines did not finish in the time that we had allowed. Their shares were run again on two others.
 
-**The next question:** with the new index, eviction and fetching together, where does the job of 200 GB spend its time at full size? Only sixteen machines can hold it.
+## After the work on the wire
 
-**And then:** what do all the changes give together, beside f1de0823 on the same machines: clean, under faults, with a slow lead, and for shuffles and trees? Each of those takes a set of sixteen for half an hour, and the trees one machine.
+**The question:** what do the changes to [fetching](whole-stretches.md), [the index](the-index.md), [spilling](spilling.md), [shuffles](shuffles.md), [slow machines](slow-machines.md) and [trees](inline-forks.md#trees-whose-tasks-allocate) give together, at full size?
+Those pages have what each gained by itself, and what failed. Only sixteen machines can hold the large job.
+
+Four sets of 16 machines of 8 cores each ran f1de0823 and d9d2fe3c in turn, on a fresh cluster for each run, with `--memory 16G`. Plain TCP between all of a set's machines gave 336, 303, 298 and 319 MB/s on average, and 162 to 426 each.
+Every job that ended gave the right answer. "Over" means that we stopped it.
+
+### The job of 200 GB
+
+| Seconds | f1de0823 | d9d2fe3c | Target | |
+|---|---|---|---|---|
+| Clean, on the first set | 131, 189, 126 | 54, 58, 61, 55, 68 | Twice its limit | Met by the count of 190 GB; see below |
+| Four nodes lose power, one is paused and one cut off: 5 s apart, for 10 s each, never the lead | 197, over 245, over 232 | 75, 73, 65; clean there 66, 63 | 1.3 times clean | Met: 1.01 to 1.16 |
+| The lead gets a quarter of each core, from when it takes the job | Over 254, 247 and 233 | 68, 70, 56; clean there 62 | 1.2 times clean | Met: 0.90 to 1.13 |
+| An urgent job beside the clean one, every second: median; 99% | 0.45; 3.2, and 0.66; 1.5 | 0.89 to 1.07; 2.0 to 2.8, in four runs | No slower | **Missed** at the median |
+| `tine ls`, likewise | 0.11; 0.5, and 0.17; 3.0 | 0.24 to 0.31; 0.6 to 0.9 | | Slower at the median |
+
+The first clean run of each commit had no requests beside it. In the first new run with a slow lead, our script slowed its successor too. One more such run is not counted: its cluster did not start, since the last one's ports were still in use.
+
+**The limit** was counted as 190 GB over the wire, which is 35 s on the first set, so the job takes 1.5 to 1.9 times that. But a reader can run where one of its four pieces is, and now does: 141 GB are needed, and 150 move.
+By that stricter count the limit is 26 s, and the job takes **2.1 to 2.6 times** it.
+
+**The rate does not always recover within 10 s of a fault.** We looked at two runs. In one, the mean machine sent 210 MB/s, then 150, and 200 again within 10 s of the last fault's start. In the other it fell from 230 to about 150 and stayed there,
+while the remade data filled memory and 34 GB were spilled. With f1de0823 it fell from 130 to 55, and stayed there for 100 s.
+
+This is the run of 61 s, by `bench/farm/phases.py`, with the run of 131 s in brackets.
+
+| Phase | Half; 90%; the last, in seconds from its start | Tasks | Nodes | The kernel's network, and tunnels | On disk | Idle | Withheld | Why the last was last |
+|---|---|---|---|---|---|---|---|---|
+| Writing | 6.7; 7.3; 7.4 (8.3; 8.6; 10.7) | 7% | 69% | 5% | 0% | 15% (29%) | 5% | No tail, to the second that we sample by |
+| The next fork | 0.9 (4.8) | | | | | | | Only the lead works |
+| 10,000 forks, which are the benchmark's own probe | 4.2 (4.1) | 1% | 7% | 9% | 0% | 83% | 1% | They are in series |
+| Reading back | 45.3; 46.3; 46.4 (104.5; 105.8; 107.9) | 2% | 19% | 18% | 0% | 49% (59%) | 12% | No tail |
+
+2 GB were written to disks in the reading, for 98. **What stands in the way:** each machine sends 207 MB/s, or 62% of plain TCP, where [the transport alone](transport.md#between-separate-machines) reaches 81 to 87%.
+Slots still wait for data 80% of the time. Nodes seem to be short of tasks to wait with; 8425d554 asks for more at once, and has not been measured. One machine in that run lost 44% to its host, and sent 62 MB/s.
+
+On the way, 9d369f75 took 112 s here. It ran 26,000 makers again for holders that only seemed slow, and spilled 150 GB of what those made. Eight machines with memory to spare had not shown that.
+
+### Shuffles and tables
+
+**The targets are missed.** None is within twice its limit, and only two clearly beat one machine. [shuffles.md](shuffles.md#what-stands-in-the-way) says why. The single machine was another one, and ran d9d2fe3c three times.
+
+| Seconds | Limit | One machine | f1de0823 | d9d2fe3c |
+|---|---|---|---|---|
+| `buckets` | 0.4 | 13.6 to 16.8 | Over 40, 35 and 35 | 44.3, 46.7, 37.7 |
+| `sorted` | 0.4 | 9.1 to 9.7 | Over 40; 29.0, 25.8 | 8.6, 7.8, 15.8 |
+| `chase` | 2.0 | 9.7 to 10.0 | 29.7, 24.6, 23.6 | 9.5, 12.8, 13.3 |
+| `lookups` | 3.1 | 42.8 to 45.2 | 15.2, 14.7, 13.6 | 13.4, 14.4, 12.6 |
+| `slots`, untuned | 0.3 | 6.0 to 6.4 | 15.0, 13.4, 20.3 | 13.3, 9.2, 9.7 |
+| `regroup`, untuned | 0.4 | 8.7 to 9.6 | Over 40; 29.8; over 35 | 33.1, 30.7, 29.9 |
+| `walks`, untuned | 2.1 | 30.7 to 32.7 | 10.8, 9.3, 13.0 | 11.8, 9.0, 9.9 |
+| `probes`, untuned | 1.7 | 2.8 to 2.9 | 30.8, 14.7, 13.6 | 5.6, 5.9, 6.0 |
+| `coherence_check` | | 18.5 to 19.8 | Not run whole | 40.1, 43.6, 54.4 |
+| `fault_grade` | | 52.4 to 59.4 | Not run whole | 84.2, 78.3, 75.4 |
+
+We stopped the old `buckets` too soon to show that the new one is any faster.
+
+### Trees of 200,000 tasks, on one machine
+
+**The target of 2.5 times the bound is missed.** The bound is the time of 8 plain processes that share the work, which was 0.2 to 0.3 ms a task.
+
+| Seconds | Bound | f1de0823 | d9d2fe3c | Over the bound |
+|---|---|---|---|---|
+| `best` | 5.6 | 27.5, 27.7, 30.3 | 22.6, 21.5, 22.3 | 3.8 to 4.0 |
+| `count` | 6.9 | 31.5, 32.1, 30.5 | 25.5, 26.9, 26.4 | 3.7 to 3.9 |
+| `explore` | 6.4 | 30.2, 30.0, 29.0 | 23.5, 25.9, 25.4 | 3.7 to 4.0 |
+| `fill` | 4.5 | 38.1, 42.1, 42.7 | 26.0, 26.8, 26.1 | 5.8 to 5.9 |
+| `tally` | 6.5 | 56.5; over 60; 54.7 | 20.9, 20.8, 17.8 | 2.7 to 3.2 |
+| `grow` | 5.9 | Over 30, each time | Over 30, each time | |

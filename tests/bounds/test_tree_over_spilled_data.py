@@ -59,7 +59,7 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=False, reason="H4000: on a crowded host, about three runs in eight are aborted")
+@pytest.mark.xfail(strict=False, reason="H4000: on a crowded host, some runs are aborted")
 def test_a_tree_with_a_reducer_ends_on_the_smallest_node(tine, compile_program):
     outcome = tine.run("--seed", 1, "--slots", 2, "--memory", "64M", compile_program(SOURCE, "-mavx2"))
     assert outcome.result["status"] == "ok", outcome

@@ -132,7 +132,9 @@ def test_an_image_that_was_only_read_is_still_judged(opener, tine, compile_progr
     tests = {name: {"args": ["pread,0,2"], **keys} for name, keys in (judged | {"unjudged": {}}).items()}
     ran = tine.run("--tests", write_list(tmp_path, tests, files={"card.img": "card.img"}, **top), compile_program(source))
     reasons = {name: (test["reason"] or "")[:20] for name, test in by_name(tine, ran.result["run"]).items()}
-    assert reasons == dict.fromkeys(tests, "") | {"differs": "card.img differs at ", "globbed": "a line matches fail:"}
+    # A line that the test did not write can fail it, but is no evidence for a pass.
+    failed = {"differs": "card.img differs at ", "globbed": "a line matches fail:", "searched": "no line matches pass"}
+    assert reasons == dict.fromkeys(tests, "") | failed
     assert {name for name in ran.files if "img" in name} == {f"{name}/card.img" for name in judged}
 
 
