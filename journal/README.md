@@ -81,6 +81,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Patches: scattered writes as a shuffle](patches.md)
 - [Closed patches: conflicts checked where the stripes lie](closed-patches.md)
 - [Joining ahead](joining-ahead.md)
+- [Asking for a whole stretch, and not waiting for one holder](whole-stretches.md)
 - [The index, and the lead's work for each block](the-index.md)
 - [Spilling only what does not fit](spilling.md)
 - [Reducers: fold integers where they were made](reducers.md)

@@ -1172,3 +1172,10 @@ The reader found the rest as strict, or stricter. These had no row:
 | `test_an_upgraded_client_can_run_commands...` and three tests of debugging are no longer expected to fail | As strict or stricter. A new expected failure shows the rest of W3630 |
 
 A tester noted that 01eb363d took an assertion out of the new `SlowHolders.EvenIfTheHolderIsTheLead`: that the job ends sooner when a slow lead's data is made again. It was tried again, and **does not hold**: the job takes 2.80 simulated seconds, and 2.75 if it waits. So it stays out, and that test shows only that the data is made again.
+
+## Two later readings
+
+| Change | Verdict of another second reader |
+|---|---|
+| `test_an_image_that_was_only_read_is_still_judged` expects that `pass` is not met by a given file | As strict. The old case asserted W3748 |
+| `test_a_failure_that_depends_on_the_clock_gets_no_cause`, with its new bench and set-up | **Not as strict, and still to be mended.** The old expectation was wrong. But half of its runs end at the passing control, so it would catch a `why` that ignores unsteady trials only about one time in three. It should fail by chance about once in 10,000 runs. Its trials' verdicts must be made certain, for both paths |

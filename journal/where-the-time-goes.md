@@ -188,3 +188,8 @@ We stopped the old `buckets` too soon to show that the new one is any faster.
 | `fill` | 4.5 | 38.1, 42.1, 42.7 | 26.0, 26.8, 26.1 | 5.8 to 5.9 |
 | `tally` | 6.5 | 56.5; over 60; 54.7 | 20.9, 20.8, 17.8 | 2.7 to 3.2 |
 | `grow` | 5.9 | Over 30, each time | Over 30, each time | |
+
+### The night
+
+It was not run again on many machines. On one quiet machine of 32 cores, `whole_night.py --scale 0.06 --native clang --steps first` took 63.2 and 64.3 s at f1de0823, and 64.0 s between those at 4956c921. Each gave its own plain build's answers,
+for 1,223 tests and 5 jobs that fork. Time ran out before three runs of each, so a small loss cannot be ruled out. The benchmarks of `make bench-shapes` and the merge storm were not timed again.
