@@ -21,6 +21,7 @@ LISTED = {
     "test_waivers_of_cocotb.py": "`make test-packages` needs micromamba to install cocotb",
     "test_from_the_last_release.py": "set TINE_LAST_RELEASE to a build of the last release",
     "test_shown_text_during_an_upgrade.py": "set TINE_LAST_RELEASE to a build of the last release",
+    "test_commands_beside_the_last_release.py": "set TINE_LAST_RELEASE to a build of the last release",
     "test_other_gdbs.py": "`make test-packages` needs micromamba to install an old gdb",
     "test_wild_addresses.py": "the doorbell holds the number of a core",
 }
